@@ -51,4 +51,4 @@ The fault check also ran for 30 minutes with five replicas on six nodes, at 1,00
 The nodes shared four CPUs of a busy host, and at that rate the limit of a gap is seconds, so its longest gap with a quorum, 2,105 ms, says nothing about the time of a failover.
 
 **Two sites** each have a cluster version, and the standby follows the primary's logged rules whatever its own says. Its status therefore called an upgrade reversible that was not, and it could be finalized first. Both are corrected.
-`rolling-restart` there still accepts the previous binary between the two finalizations; the first node then exits and names the rules version.
+The standby site now [finalizes itself](bugs/standby_site_accepts_old_binary.md) when it copies the new rules.

@@ -26,8 +26,9 @@ The old site then restarted and filled the same order again.
 - **Events and trading days are not copied.** The ledgers have the events' effects, and an activation starts a new plan from the ledgers, as a restore does.
 - **A promotion's generation does not raise the fork count.** Otherwise the next restore, which adds one to the term's, would start no generation.
 - **Logins carry the site epoch, with a proof** ([why](bugs/cut_off_site_keeps_trading.md)).
-- **A promotion's epoch is the wall time,** and ledgers keep every promotion ([why](bugs/standby_commands_misstate_losses.md)).
-- **The lag needs no synchronized clocks.** It is the age of the last request whose answer was complete and has committed.
+- **A promotion's epoch is the wall time,** unless it [supersedes another](bugs/promotion_follows_operator_clock.md), and ledgers keep every promotion ([why](bugs/standby_commands_misstate_losses.md)).
+- **A start needs a fact, not a timeout** ([why](bugs/cut_off_site_keeps_trading.md)), and **a revocation waits for its copy** ([why](bugs/promotion_loses_recent_restrictions.md)). No order waits for the standby.
+- **The lag needs no synchronized clocks.** It is the age of the last request whose answer was complete and has committed, plus [the age of that answer's evidence](bugs/promotion_overstates_complete_time.md).
 - **`rejoin` creates a new site** and keeps the old directory. Truncating logs, snapshots, archives and control records in place would be a second forced recovery.
 - **Retention waits for the standby for one more closed day,** and not on a disk that is low on space. At first it did not wait, but with hourly cuts or `retained_days = 0` a short outage then needed a new copy.
   Each request states the standby's committed index, and the replica that answers passes it on in its retention report. Logging it would add entries to the primary, and a bound in hours would need a clock.

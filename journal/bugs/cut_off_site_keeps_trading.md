@@ -1,6 +1,16 @@
-# A cut-off old site kept trading after a promotion
+# An old site traded again after a promotion
 
-Status: fixed, as far as any design can.
+- **Found by** the independent test of the admitted limits.
+- **Symptom.** The old site was stopped before the promotion, as required. It restarted while the promoted site did not answer, and filled a resting order a second time.
+- **Cause.** A starting node waited only 2 s for the other site.
+- **Fix.** The timeout is gone. Each process needs a fact: a majority of its site knows no other site, the other site answers, a peer that has such a fact says so (cluster version 5), or an operator runs `standby resume` or `promote`.
+  A waiting node is not ready, and not eligible for leadership. An answer counts only from the site's own peer, and from a node that has had a majority's records.
+  A node that merely sees a higher epoch after its start is not confirmed: the promotion may have committed before the stop, and been applied after it.
+  **Cost:** a primary site whose nodes have all stopped does not trade until the other site answers or an operator resumes it. Before the upgrade is finalized, that holds for each restarted node.
+  **What remains:** a site that has run throughout, against the operator's statement, sees the same messages whether the link is cut or the other site is promoted. It must trade in the first run. Only the tokens below stop it.
+- **Test.** `trades_after_a_restart_without_the_other_site_only_once_an_operator_resumes_it` in crates/lotus-sim/src/tests/site_promotions.rs, and `serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promotion`, whose cut now lasts 6 s.
+
+## A site that has run throughout
 
 Logins carried no site epoch. The reasoning was that the old site already refuses a client with the new generation's numbers. That stopped the client for good
 instead of moving it, missed a session without such a number, and left the old site trading with everyone else.

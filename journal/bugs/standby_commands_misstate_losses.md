@@ -17,4 +17,4 @@ Status: fixed. Found by a review that combined promotions on real processes.
 8. After a forced recovery of the old site, `rejoin` omitted its new entries up to the index that the other site had copied. The export now also starts at that fork.
 
 A ledger now keeps every promotion with the site that it superseded, and `rejoin` exports from the first that names the old site. That also fixes the first case.
-The tests are in `crates/lotus/tests/members/standby.rs`, and those of cases 2 and 8 in `crates/lotus-sim/src/tests/sites.rs`.
+The tests are in `crates/lotus/tests/members/standby/mod.rs`, and those of cases 2 and 8 in `crates/lotus-sim/src/tests/sites.rs`.

@@ -1,7 +1,7 @@
 //! Client of a node's HTTP admin API.
 
 use crate::NodeFault;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lotus_config::ClusterConfig;
 use lotus_tls::TlsOptions;
 use lotus_types::{PartitionId, Secret};
@@ -45,7 +45,8 @@ impl ResponseBody {
 #[derive(Clone, Debug)]
 pub struct AdminClient {
     address: SocketAddr,
-    secret: Secret,
+    /// Each is sent only if the node has refused those before it.
+    secrets: Vec<Secret>,
     tls: TlsOptions,
     timeout: Duration,
 }
@@ -63,15 +64,31 @@ impl std::fmt::Display for UnknownRoute {
     }
 }
 
+/// Marks the error of a node that runs, but refuses the admin secret.
+#[derive(Debug)]
+pub(crate) struct SecretRefused;
+
+impl std::fmt::Display for SecretRefused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the node refuses the admin secret")
+    }
+}
+
 impl AdminClient {
     /// Creates a client for a node's `admin_address`, with the cluster's secret and authorities.
     pub fn for_cluster(config: &ClusterConfig, address: SocketAddr) -> Self {
         Self::new(address, config.admin_secret.current, config.get_tls_options())
     }
 
+    /// Creates a client for a node of the venue's other site, which may be at another step of a rotation.
+    pub(crate) fn for_other_site(config: &ClusterConfig, address: SocketAddr) -> Self {
+        let secrets = config.admin_secret.iterate_accepted().collect();
+        Self { secrets, ..Self::for_cluster(config, address) }
+    }
+
     /// Creates a client on a machine that has no cluster file yet.
     pub fn new(address: SocketAddr, secret: Secret, tls: TlsOptions) -> Self {
-        Self { address, secret, tls, timeout: DEFAULT_TIMEOUT }
+        Self { address, secrets: vec![secret], tls, timeout: DEFAULT_TIMEOUT }
     }
 
     /// Limits each call, which otherwise waits 5 s for a paused node.
@@ -156,11 +173,28 @@ impl AdminClient {
         path: &str,
         body: Vec<u8>,
     ) -> Result<ResponseBody> {
+        let (last_secret, secrets) = self.secrets.split_last().expect("a client has a secret");
+        for secret in secrets {
+            match self.run_attempt(agent, (method, path), secret, body.clone()) {
+                Err(error) if error.is::<SecretRefused>() => {}
+                result => return result,
+            }
+        }
+        self.run_attempt(agent, (method, path), last_secret, body)
+    }
+
+    fn run_attempt(
+        &self,
+        agent: &ureq::Agent,
+        (method, path): (&str, &str),
+        secret: &Secret,
+        body: Vec<u8>,
+    ) -> Result<ResponseBody> {
         let scheme = if self.tls.get_ca_file(self.address)?.is_some() { "https" } else { "http" };
         let request = Request::builder()
             .method(method)
             .uri(format!("{scheme}://{}{path}", self.address))
-            .header("Authorization", format!("Bearer {}", self.secret.expose_hex()))
+            .header("Authorization", format!("Bearer {}", secret.expose_hex()))
             .header("Content-Type", "application/json")
             .header("Accept", format!("{BINARY_MEDIA_TYPE}, */*"))
             .body(body)?;
@@ -171,11 +205,10 @@ impl AdminClient {
             let status = head.status;
             // Every route explains its own 404.
             ensure!(status != 404 || !body.is_empty(), UnknownRoute);
-            ensure!(
-                status.is_success(),
-                "HTTP {status}: {}",
-                String::from_utf8_lossy(&body).trim()
-            );
+            if !status.is_success() {
+                let error = anyhow!("HTTP {status}: {}", String::from_utf8_lossy(&body).trim());
+                return Err(if status == 401 { error.context(SecretRefused) } else { error });
+            }
             let media_type = head.headers.get("Content-Type");
             let is_binary = media_type.is_some_and(|value| value == BINARY_MEDIA_TYPE);
             Ok(ResponseBody { bytes: body, is_binary })
@@ -212,7 +245,7 @@ impl SiteLink {
         let (client, agent) = match self.connection.take() {
             Some(connection) if connection.0.address == address => connection,
             _ => {
-                let client = AdminClient::for_cluster(&self.config, address);
+                let client = AdminClient::for_other_site(&self.config, address);
                 let client = client.with_timeout(Self::TRANSFER_TIMEOUT);
                 let timeout = Some(Self::RESPONSE_TIMEOUT);
                 let config = client.configure_agent()?.timeout_connect(timeout);

@@ -11,6 +11,7 @@ mod restore;
 mod standby;
 
 pub(crate) use contents::check_backup;
+pub(crate) use earlier_copies::ArchivedPeriods;
 pub use restore::restore_cluster;
 pub use standby::{StandbyOptions, create_standby_site};
 
@@ -63,7 +64,7 @@ pub fn back_up_cluster(
     directory: &Path,
     base_directory: Option<&Path>,
 ) -> Result<String> {
-    crate::standby::check_primary(config)?;
+    crate::standby::confirm_primary(config)?;
     let directory = &std::path::absolute(directory)?;
     let bases =
         base_directory.map(|base| list_bases(config, base)).transpose()?.unwrap_or_default();

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use lotus_config::{
-    ClusterConfig, NodeAddresses, NodeConfig, ReferenceData, Role, Settings, Transaction,
+    ClusterConfig, Founding, NodeAddresses, NodeConfig, ReferenceData, Role, Settings, Transaction,
 };
 use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store, get_log_path};
 use lotus_transport::{Placement, PlacementNode};
@@ -50,13 +50,23 @@ pub fn create_cluster(
     options: &LocalClusterOptions,
     complete_creation: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<()>,
 ) -> Result<ClusterConfig> {
+    found_cluster(directory, Founding::new(addresses), options, complete_creation)
+}
+
+/// Like [`create_cluster`], with the zones, roles and version of `founding`.
+pub(crate) fn found_cluster(
+    directory: &Path,
+    founding: Founding,
+    options: &LocalClusterOptions,
+    complete_creation: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<()>,
+) -> Result<ClusterConfig> {
     let LocalClusterOptions { node_count, settings, reference_data, .. } = options;
-    assert_eq!(addresses.len(), usize::from(*node_count), "addresses must match node_count");
+    assert_eq!(founding.nodes.len(), usize::from(*node_count), "the nodes must match node_count");
     let partition_count = options.get_partition_count();
     lotus_config::create_cluster_files(
         directory,
         partition_count,
-        addresses,
+        founding,
         settings,
         reference_data,
         |config, transaction| {

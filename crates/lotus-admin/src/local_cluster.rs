@@ -26,6 +26,8 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a trading cluster gets to bring up its standbys, so that it starts fully redundant.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A site that waits this long for the other one counts as started, so that the operator can act on it.
+const OTHER_SITE_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Loads the cluster file of the cluster directory `directory`.
@@ -217,7 +219,7 @@ impl LocalCluster {
         mut check_interrupt: impl FnMut() -> Result<()>,
     ) -> Result<ClusterStatus> {
         let start = Instant::now();
-        let mut first_trading_time = None;
+        let (mut first_trading_time, mut last_progress_time) = (None, start);
         loop {
             check_interrupt()?;
             let status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
@@ -229,6 +231,11 @@ impl LocalCluster {
                 if !may_be_removed && status.nodes[usize::from(node)].state != NodeState::Removed {
                     return Err(error);
                 }
+            }
+            if !status.is_waiting_for_site() || status.control.leader.is_none() {
+                last_progress_time = Instant::now();
+            } else if last_progress_time.elapsed() > OTHER_SITE_TIMEOUT {
+                return Ok(status);
             }
             match status.check_trading() {
                 Ok(()) => {

@@ -60,23 +60,37 @@ struct Tables<'a> {
     nodes: &'a [NodeConfig],
 }
 
+/// The nodes and the cluster version with which a cluster starts.
+pub struct Founding {
+    /// Their ids start at 0.
+    pub nodes: Vec<NodeConfig>,
+    /// See [`ClusterConfig::initial_version`].
+    pub initial_version: u16,
+}
+
+impl Founding {
+    /// Node `n` has `addresses[n]`, both roles and zone `n % 3`. The version is the newest.
+    pub fn new(addresses: &[NodeAddresses]) -> Self {
+        let create_node = |(id, addresses): (u16, &NodeAddresses)| NodeConfig::new(id, *addresses);
+        let nodes = (0..=u16::MAX).zip(addresses).map(create_node).collect();
+        Self { nodes, initial_version: lotus_types::MAX_CLUSTER_VERSION }
+    }
+}
+
 /// Writes a cluster file with a new cluster id, secrets, reference data, node files and any
 /// certificates that the nodes need.
-/// Node `n` has `addresses[n]`, both roles and zone `n % 3`. No existing file is replaced, and
-/// a failure leaves nothing behind.
+/// No existing file is replaced, and a failure leaves nothing behind.
 ///
 /// `create_data` runs before the cluster file is written, so a directory with a cluster file is
 /// complete. It tracks what it writes.
 pub fn create_cluster_files<E: From<ConfigError>>(
     directory: &Path,
     partition_count: u16,
-    addresses: &[NodeAddresses],
+    Founding { nodes, initial_version }: Founding,
     settings: &Settings,
     reference_data: &ReferenceData,
     create_data: impl FnOnce(&ClusterConfig, &mut Transaction) -> Result<(), E>,
 ) -> Result<ClusterConfig, E> {
-    let create_node = |(id, addresses): (u16, &NodeAddresses)| NodeConfig::new(id, *addresses);
-    let nodes: Vec<_> = (0..=u16::MAX).zip(addresses).map(create_node).collect();
     let path = directory.join(CLUSTER_FILE_NAME);
     validate_cluster(partition_count, &nodes, settings)
         .map_err(|(_, cause)| ConfigError::new(&path, cause))?;
@@ -94,7 +108,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let cluster_id = hex::encode(generate_bytes::<16>());
     let mut text = format!("cluster_id = \"{cluster_id}\"\npartition_count = {partition_count}\n");
     text += concat!("created_by = \"", env!("CARGO_PKG_VERSION"), "\"\n");
-    text += &format!("initial_version = {}\n", lotus_types::MAX_CLUSTER_VERSION);
+    text += &format!("initial_version = {initial_version}\n");
     if settings.replicas != Settings::default().replicas {
         text += &format!("initial_replicas = {}\n", settings.replicas);
     }

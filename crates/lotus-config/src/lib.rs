@@ -26,7 +26,9 @@ mod transaction;
 mod validation;
 
 pub use cluster::{ClusterConfig, NodeConfig, Role};
-pub use create::{CLUSTER_FILE_NAME, create_cluster_files, get_node_directory, get_node_file};
+pub use create::{
+    CLUSTER_FILE_NAME, Founding, create_cluster_files, get_node_directory, get_node_file,
+};
 pub use create::{NODE_PORT_COUNT, NodeAddresses, ZONE_COUNT, replace_settings, update_settings};
 pub use error::ConfigError;
 pub use files::{
@@ -51,4 +53,4 @@ pub use settings::{Durability, Settings};
 pub use table::{Row, TableReader};
 pub use transaction::Transaction;
 pub use validation::MAX_NODE_COUNT;
-pub use validation::check_replica_count;
+pub use validation::{check_replica_count, check_replica_zones};

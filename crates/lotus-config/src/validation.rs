@@ -45,10 +45,19 @@ pub fn check_replica_count<'a>(
     replica_count: u8,
     nodes: impl IntoIterator<Item = &'a NodeConfig>,
 ) -> Result<(), String> {
+    let nodes = nodes.into_iter().filter(|node| node.has_role(Role::Matching));
+    check_replica_zones(replica_count, nodes.map(|node| node.zone))
+}
+
+/// Like [`check_replica_count`], for the zone of each matching node.
+pub fn check_replica_zones(
+    replica_count: u8,
+    zones: impl Iterator<Item = u16>,
+) -> Result<(), String> {
     validate_replica_count(replica_count)?;
     let mut zone_sizes = BTreeMap::<u16, u8>::new();
-    for node in nodes.into_iter().filter(|node| node.has_role(Role::Matching)) {
-        let size = zone_sizes.entry(node.zone).or_default();
+    for zone in zones {
+        let size = zone_sizes.entry(zone).or_default();
         *size = (*size + 1).min(2);
     }
     let usable_count: u8 = zone_sizes.values().sum();

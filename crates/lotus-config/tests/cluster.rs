@@ -30,7 +30,14 @@ fn create_reference_data(login_count: u32) -> ReferenceData {
 fn create_cluster(directory: &Path, data: &ReferenceData) -> Result<ClusterConfig, ConfigError> {
     let addresses = [7000, 7010, 7020]
         .map(|port| std::array::from_fn(|offset| ([127, 0, 0, 1], port + offset as u16).into()));
-    create_cluster_files(directory, 12, &addresses, &Settings::default(), data, |_, _| Ok(()))
+    create_cluster_files(
+        directory,
+        12,
+        lotus_config::Founding::new(&addresses),
+        &Settings::default(),
+        data,
+        |_, _| Ok(()),
+    )
 }
 
 /// Creates a cluster, replaces the first `old` in one of its files, and returns the load error.

@@ -72,6 +72,9 @@ pub enum FrameHeader {
     Credit(PartitionId),
     /// From a serving leader to the other replicas. Nothing follows.
     OutputDigest(PartitionId, OutputDigest),
+    /// The sender knows that its site was not superseded in this epoch. Nothing follows. It is sent
+    /// from cluster version 5 on.
+    SiteConfirmation(u64),
 }
 
 /// A leader's [digest](lotus_ledger::Ledger::compute_output_digest) at the end of an entry.

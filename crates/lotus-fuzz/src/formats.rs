@@ -67,9 +67,9 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
             FrameHeader,
             lotus_frames::RetentionReport,
         )>(frame)?),
-        header @ (FrameHeader::SkipVote(..) | FrameHeader::OutputDigest(..)) => {
-            postcard::to_stdvec(&header)
-        }
+        header @ (FrameHeader::SkipVote(..)
+        | FrameHeader::OutputDigest(..)
+        | FrameHeader::SiteConfirmation(_)) => postcard::to_stdvec(&header),
     }
 }
 

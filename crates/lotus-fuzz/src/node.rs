@@ -50,6 +50,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     });
     let list_addresses = |first| (first..first + NODE_COUNT).map(get_address).collect();
     let options = NodeOptions {
+        site_secrets: vec![lotus_types::Secret([3; 32])],
         thread_count: 1,
         rules_parser: RulesParser::new(|_| Ok(Default::default())),
         archive_directory: None,

@@ -28,7 +28,7 @@ thread_local! {
         let addresses = [0, 16, 32].map(|first| std::array::from_fn(|port| get_address(first + port as u16)));
         let data = ReferenceData { instruments: vec![INSTRUMENT], ..ReferenceData::default() };
         let settings = Settings::default();
-        let config = create_cluster_files(directory.path(), 3, &addresses, &settings, &data, |_, _| {
+        let config = create_cluster_files(directory.path(), 3, lotus_config::Founding::new(&addresses), &settings, &data, |_, _| {
             Ok::<_, ConfigError>(())
         });
         (directory, config.unwrap())

@@ -72,7 +72,7 @@ pub use risk::{
 };
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
-pub use site::{Activation, Promotion, SiteCommand, SiteId, SiteState, SourcePosition};
+pub use site::{Activation, Promotion, Refusal, SiteCommand, SiteId, SiteState, SourcePosition};
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
 

@@ -8,6 +8,7 @@
 //! next [`Activate`](SiteCommand::Activate), after its copy of that seal.
 
 use crate::encoding::{Item, append_encoded};
+use crate::versioned::AddedIn;
 use crate::{ApplyError, Books, Command, EntryHeader, GenerationStart, Ledger, OutputSink, Step};
 use lotus_types::{GenerationId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -51,9 +52,23 @@ pub enum SiteCommand {
         /// the generation that it starts.
         promotion: Option<(SiteId, u64, GenerationId)>,
     },
+    /// Sets [`SiteState::refusal`]. It needs [`SiteCommand::REFUSAL_RULES_VERSION`].
+    SetRefusal(Option<Refusal>),
+}
+
+/// Why the other site does not supply the next entries. The order is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The copied entries are still those of its history.
+    Discontinued,
+    /// A forced recovery may have discarded some of the copied entries.
+    Forked,
 }
 
 impl SiteCommand {
+    /// The first rules version with [`SetRefusal`](Self::SetRefusal).
+    pub const REFUSAL_RULES_VERSION: u16 = 5;
+
     /// Returns an entry that has only this command, and leaves the log time unchanged.
     pub fn create_entry(self) -> Vec<u8> {
         let mut entry = Vec::new();
@@ -96,7 +111,7 @@ pub struct Promotion {
     pub previous_epoch: u64,
     /// The log time before which it has everything, unless the other site had left this history before.
     pub synchronized_time: Option<Timestamp>,
-    /// [`SiteState::has_diverged`] before it.
+    /// Whether [`SiteState::has_diverged`] was set before it, or the other site had [forked](Refusal::Forked).
     pub has_diverged: bool,
     /// The last entry of the other site that had been copied since the previous seal, or since the creation.
     pub source: Option<SourcePosition>,
@@ -125,6 +140,10 @@ pub struct SiteState {
     pub synchronized_time: Timestamp,
     /// Whether a copied entry has given other output than on the other site.
     pub has_diverged: bool,
+    /// The other site's refusal to continue this log, until it supplies entries again.
+    #[serde(default, deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub refusal: Option<Refusal>,
 }
 
 impl SiteState {
@@ -155,6 +174,7 @@ impl Ledger {
                     digest.is_some_and(|it| it != self.compute_output_digest());
             }
             SiteCommand::Expire(index) => self.raise_retention_boundary(index),
+            SiteCommand::SetRefusal(refusal) => site.refusal = refusal,
             SiteCommand::Seal { epoch, successor } => {
                 if !std::mem::replace(&mut site.is_following, true) {
                     (site.seal_index, site.synchronized_time) = (index, self.log_time);
@@ -166,6 +186,7 @@ impl Ledger {
             }
             SiteCommand::Activate { epoch, promotion } => {
                 let source = site.source.take();
+                site.has_diverged |= site.refusal.take() == Some(Refusal::Forked);
                 let was_synchronized = source.is_some() || site.successor.is_some();
                 site.promotions.extend(promotion.map(|(other_site, ..)| Promotion {
                     other_site,

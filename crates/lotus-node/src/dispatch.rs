@@ -1,6 +1,7 @@
 //! Passes the frames that arrive from other nodes to the gateway and the partitions.
 
 use crate::presence::Presence;
+use crate::shards::ShardGroup;
 use lotus_access::Reference;
 use lotus_frames::{FrameHeader, StreamId};
 use lotus_gateway::Gateway;
@@ -13,6 +14,7 @@ use lotus_types::{
     DisconnectPolicy, GatewayId, LoginVersion, NodeId, SessionId, ShardLayout, charge_reductions,
 };
 use std::rc::Rc;
+use std::sync::Arc;
 
 /// Returns one bit for each shard that must get `frame`.
 pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) -> u64 {
@@ -34,6 +36,7 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
             | FrameHeader::Credit(partition)
             | FrameHeader::RetentionReport(partition),
         ) => 1 << layout.get_partition_shard(partition),
+        Ok(FrameHeader::SiteConfirmation(_)) => 1,
         // The dispatcher of shard 0 resets the link.
         Err(_) => 1,
     }
@@ -45,6 +48,7 @@ pub(crate) struct Dispatcher {
     pub gateway: Option<Rc<Gateway>>,
     pub presence: Option<Address<Presence>>,
     pub reference: Rc<Reference>,
+    pub group: Arc<ShardGroup>,
 }
 
 impl LoginCheck for Dispatcher {
@@ -116,6 +120,10 @@ impl Dispatcher {
                 let partition = self.partitions.find_partition(partition)?;
                 Ok(postcard::from_bytes(body)
                     .map(|message| partition.handle_credit_message(message)))
+            }
+            FrameHeader::SiteConfirmation(epoch) => {
+                self.group.confirmation.confirm_epoch(epoch);
+                Ok(Ok(()))
             }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)

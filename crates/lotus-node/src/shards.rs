@@ -4,6 +4,7 @@
 //! shard that has stalled for a failure timeout. The cluster then sees a paused node.
 
 use crate::Node;
+use crate::site::Confirmation;
 use lotus_runtime::Time;
 use lotus_transport::NodeSet;
 use lotus_types::ShardLayout;
@@ -29,10 +30,9 @@ pub(crate) struct ShardGroup {
     is_stopping: AtomicBool,
     /// The nodes that were suspected when an operator forced a group of any shard.
     lost_nodes: Mutex<NodeSet>,
-    /// The highest epoch that the venue's other site has reported since the start, or 0.
-    pub peer_epoch: AtomicU64,
-    /// The highest site epoch that a login has proved since the start, or 0.
-    pub proved_epoch: AtomicU64,
+    pub confirmation: Confirmation,
+    /// The highest version of the records that a request of the standby site has shown it to have.
+    pub copied_version: AtomicU64,
 }
 
 impl ShardGroup {
@@ -44,8 +44,8 @@ impl ShardGroup {
             states,
             is_stopping: false.into(),
             lost_nodes: Mutex::default(),
-            peer_epoch: 0.into(),
-            proved_epoch: 0.into(),
+            confirmation: Confirmation::default(),
+            copied_version: 0.into(),
         }
     }
 

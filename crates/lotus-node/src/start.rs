@@ -7,7 +7,7 @@ use crate::options::{NodeOptions, RecordLoader};
 use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
-use crate::site::{Confirmation, Site, create_token_exchange, read_record};
+use crate::site::{ConfirmationExchange, Site, create_token_exchange, read_record};
 use lotus_access::Reference;
 use lotus_feed::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
@@ -18,7 +18,7 @@ use lotus_placement::{Control, ControlLink};
 use lotus_replication::{ReplicaOptions, ReplicaStorage, Replicas};
 use lotus_runtime::{ExitReason, Supervisor, SupervisorOptions, Timeline};
 use lotus_transport::{Cluster, ClusterOptions, Peers, PeersLink, Service};
-use lotus_types::{PartitionId, ShardLayout};
+use lotus_types::{PartitionId, Secret, ShardLayout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -29,6 +29,7 @@ use std::sync::Arc;
 struct SharedOptions {
     group: Arc<ShardGroup>,
     cluster_id: [u8; 16],
+    site_secrets: Vec<Secret>,
     archive_directory: Option<PathBuf>,
     order_address: Option<SocketAddr>,
     fix_address: Option<SocketAddr>,
@@ -102,6 +103,7 @@ impl Node {
         let shared = SharedOptions {
             group: Arc::new(ShardGroup::new(layout.clone(), detector.failure_timeout)),
             cluster_id,
+            site_secrets: options.site_secrets,
             archive_directory: options.archive_directory,
             order_address: addresses.order_address,
             fix_address: options.fix_address,
@@ -181,7 +183,6 @@ fn start_roles(
     let partitions = Partitions::default();
     let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
     let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
-    let confirmation = Confirmation { group: group.clone(), start_time: peers.get_time() };
     let start_hosting = |replicas: Replicas| {
         let supervisor = match group.layout.get_partition_shards().contains(&shard) {
             true => root.start_supervisor("partitions", SupervisorOptions::default()),
@@ -192,10 +193,9 @@ fn start_roles(
         let (publisher, link) =
             FeedPublisher::start(root, options.feed, options.feed_flags, handles);
         let (outages, days, shared_replicas) = (outages.clone(), days.clone(), replicas.clone());
-        let (confirmation, records, clock) = (confirmation.clone(), control.clone(), peers.clone());
+        let (shards, records) = (group.clone(), control.clone());
         let is_site_confirmed = Rc::new(move || {
-            read_record(&records)
-                .is_none_or(|record| confirmation.check_record(&record, clock.get_time()))
+            read_record(&records).is_none_or(|record| shards.confirmation.check_record(&record))
         });
         let records = control.clone();
         let options = PartitionOptions {
@@ -232,7 +232,11 @@ fn start_roles(
             peers: peers.clone(),
             venue,
             reference: reference.clone(),
-            exchange_site_token: create_token_exchange(control.clone(), group.clone()),
+            exchange_site_token: create_token_exchange(
+                (control.clone(), peers.clone()),
+                group.clone(),
+                options.site_secrets,
+            ),
         };
         Gateway::start(root, options)
     });
@@ -247,8 +251,13 @@ fn start_roles(
         };
         Presence::start(root, options)
     });
-    let dispatcher =
-        Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
+    let dispatcher = Rc::new(Dispatcher {
+        partitions,
+        gateway,
+        presence,
+        reference: reference.clone(),
+        group: group.clone(),
+    });
     if replicas.is_some() {
         DayIssuer::start(root, days.clone(), dispatcher.partitions.clone(), group.clone(), shard);
     }
@@ -257,11 +266,14 @@ fn start_roles(
         dispatcher: dispatcher.clone(),
         days: days.clone(),
         feed_publisher: feed_publisher.clone(),
-        confirmation,
+        group: group.clone(),
+        exchange: (shard == 0).then(|| ConfirmationExchange::new(peers.clone()).into()),
         was_confirmed: true.into(),
         fence: Default::default(),
+        finalization: Default::default(),
+        peers: peers.clone(),
     };
-    site.follow_record(site.confirmation.start_time);
+    site.follow_record();
     let follower = Follower::start(root, Rc::new(site), outages, importer);
     peers.register(Service::Application, dispatcher.clone());
     let node = Node {

@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// Its site's role, if the venue has two.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub site_role: Option<SiteRole>,
+    /// See [`SiteStatus::is_waiting`](crate::SiteStatus::is_waiting).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_waiting_for_site: bool,
     /// The space on its disk.
     pub disk: DiskStatus,
     /// Its replicas.
@@ -90,6 +93,7 @@ impl Node {
             site_role: crate::site::read_record(&self.control)
                 .filter(|record| !record.is_only_site())
                 .map(|record| record.role),
+            is_waiting_for_site: self.is_waiting_for_site(),
             disk: self.journal.as_ref().expect("this is shard 0").get_disk_status(),
             partitions: Vec::new(),
             diverged_tombstones: Vec::new(),
@@ -155,6 +159,8 @@ impl NodeStatus {
             Err("the disk is full or has stalled")
         } else if !self.has_reference_data {
             Err("the node is fetching the reference data")
+        } else if self.is_waiting_for_site {
+            Err("the node waits for the other site's answer, or for `lotus standby resume`")
         } else if self.has_different_output() {
             Err("the output of a replica differs from its leader's")
         } else if self.partitions.iter().any(|partition| partition.stop_cause.is_some()) {

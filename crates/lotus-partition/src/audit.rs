@@ -10,11 +10,11 @@ use crate::history::{
 };
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
-use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents};
+use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents, get_fork_count};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{
     Amendments, ApplyError, Command, EntryHeader, NumberedStream, OutputSink, ProtectionCommand,
-    Replay, RoutedReport,
+    Replay, RoutedReport, SourcePosition,
 };
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
@@ -161,6 +161,17 @@ impl ClusterJournals {
         &self,
         partition: PartitionId,
         promotion: &lotus_ledger::Promotion,
+        visit: impl FnMut(JournalRecord),
+    ) -> Result<(), AuditError> {
+        self.replay_lost_prefix(partition, promotion, u64::MAX, visit)
+    }
+
+    /// Like [`replay_lost_entries`](Self::replay_lost_entries), up to `last_index`.
+    pub fn replay_lost_prefix(
+        &self,
+        partition: PartitionId,
+        promotion: &lotus_ledger::Promotion,
+        last_index: u64,
         mut visit: impl FnMut(JournalRecord),
     ) -> Result<(), AuditError> {
         let (replicas, is_lost) = (self.get_replicas(partition)?, std::cell::Cell::new(false));
@@ -170,19 +181,28 @@ impl ClusterJournals {
             }
         });
         let check_next_entry = |Replay { ledger, .. }: &Replay| {
-            is_lost.set(match promotion.source {
-                // A forced recovery since then may have replaced entries that the other site had copied.
-                Some(source) => {
-                    ledger.applied_index >= source.index
-                        || ledger.generations.fork_count
-                            > lotus_journal::get_fork_count(source.term)
-                }
-                // That site had sealed the partition, and has copied nothing since.
-                None => ledger.site.activation.epoch >= promotion.previous_epoch,
-            });
-            true
+            is_lost.set(is_entry_lost(promotion, ledger, ledger.applied_index + 1));
+            ledger.applied_index < last_index
         };
         replay_replica(partition, &replicas[0], replicas, sink, check_next_entry).map(drop)
+    }
+
+    /// Returns whether the retained history starts before every entry that `promotion` has lost.
+    pub fn precedes_loss(
+        &self,
+        partition: PartitionId,
+        promotion: &lotus_ledger::Promotion,
+    ) -> Result<bool, AuditError> {
+        let ledger = self.load_start(partition)?.ledger;
+        Ok(ledger.applied_index == 0 || !is_entry_lost(promotion, &ledger, ledger.applied_index))
+    }
+
+    /// Returns whether the log has `position`, or a forced recovery has followed that.
+    pub fn reaches_position(&self, partition: PartitionId, position: SourcePosition) -> bool {
+        self.get_replicas(partition).is_ok_and(|replicas| {
+            let LogPosition { term, index } = replicas[0].last_position;
+            index >= position.index || get_fork_count(term) > get_fork_count(position.term)
+        })
     }
 
     /// Like [`replay_partition`](Self::replay_partition), up to the highest stored commit index.
@@ -413,6 +433,22 @@ impl ClusterJournals {
         }
         summary.order_count = replay.books.iterate_books().map(|book| book.get_order_count()).sum();
         Ok(summary)
+    }
+}
+
+/// Returns whether `promotion` has lost the entry at `index`, which is the last or the next of `ledger`.
+fn is_entry_lost(
+    promotion: &lotus_ledger::Promotion,
+    ledger: &lotus_ledger::Ledger,
+    index: u64,
+) -> bool {
+    match promotion.source {
+        // A forced recovery since then may have replaced entries that the other site had copied.
+        Some(source) => {
+            index > source.index || ledger.generations.fork_count > get_fork_count(source.term)
+        }
+        // That site had sealed the partition, and has copied nothing since.
+        None => ledger.site.activation.epoch >= promotion.previous_epoch,
     }
 }
 

@@ -143,6 +143,7 @@ pub struct Partition {
     is_site_confirmed: Rc<dyn Fn() -> bool>,
     find_other_site: Rc<dyn Fn() -> Option<lotus_ledger::SiteId>>,
     standby_report: Cell<Option<mirror::StandbyReport>>,
+    commit_evidence: Cell<mirror::CommitEvidence>,
     retention: Address<Retention>,
     retention_coordinator: Address<RetentionCoordinator>,
     credit_allocator: Address<credit::CreditAllocator>,
@@ -199,6 +200,7 @@ impl Partition {
             is_site_confirmed: options.is_site_confirmed,
             find_other_site: options.find_other_site,
             standby_report: Cell::default(),
+            commit_evidence: Cell::default(),
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),

@@ -9,13 +9,15 @@ mod source;
 
 pub use progress::StandbyProgress;
 pub(crate) use progress::StandbyReport;
+pub(crate) use source::CommitEvidence;
 pub use source::{MirrorBatch, MirrorCursor, MirrorRefusal, UnreadBatch};
 
 use crate::Partition;
 use lotus_journal::LogPosition;
 use lotus_ledger::encoding::append_encoded;
 use lotus_ledger::{
-    Command, EntryHeader, Ledger, ProtectionCommand, SiteCommand, SiteId, SiteState, SourcePosition,
+    Command, EntryHeader, Ledger, ProtectionCommand, Refusal, SiteCommand, SiteId, SiteState,
+    SourcePosition,
 };
 use lotus_runtime::Time;
 use lotus_types::GenerationId;
@@ -35,6 +37,7 @@ pub struct MirrorStatus {
     /// The state of its ledger.
     pub site: SiteState,
     /// While it follows: it has committed everything that the other site had committed this long ago.
+    /// A leader does not know that before its first complete batch.
     pub lag_ms: Option<u64>,
     /// Why it cannot follow the other site any further.
     pub error: Option<String>,
@@ -44,16 +47,20 @@ pub struct MirrorStatus {
 #[derive(Default)]
 pub(crate) struct MirrorProgress {
     term: u64,
+    /// The last index of the log at the start of the term.
+    inherited_index: u64,
     /// The ledger's [`SiteState`] is outdated until it has applied this index.
     required_index: u64,
     /// The last entry whose copy was proposed since then.
     proposed_position: Option<SourcePosition>,
     /// When the last cursor was taken.
     request_time: Time,
-    /// The last index of each complete batch that is not committed yet, and its `request_time`.
+    /// The last index of each complete batch that is not committed yet, and when it was complete.
     uncommitted_batches: VecDeque<(u64, Time)>,
     synchronized_time: Option<Time>,
     error: Option<String>,
+    /// The last [`SiteState::refusal`] that was proposed in this term.
+    proposed_refusal: Option<Option<Refusal>>,
 }
 
 /// Returns the entry with which a standby site's log continues the backup that ends at that position.
@@ -89,13 +96,18 @@ impl Partition {
         let (term, mut progress) = (self.group.get_serving_term()?, self.mirror.borrow_mut());
         if progress.term != term {
             let required_index = self.group.get_last_index();
-            *progress = MirrorProgress { term, required_index, ..MirrorProgress::default() };
+            *progress = MirrorProgress {
+                term,
+                inherited_index: required_index,
+                required_index,
+                ..MirrorProgress::default()
+            };
         }
         let commit_index = self.group.get_commit_index();
         while let Some((_, time)) =
             progress.uncommitted_batches.pop_front_if(|(index, _)| *index <= commit_index)
         {
-            progress.synchronized_time = Some(time);
+            progress.synchronized_time = progress.synchronized_time.max(Some(time));
         }
         Some(progress)
     }
@@ -156,11 +168,18 @@ impl Partition {
         let (mut entry, mut byte_count) = (Vec::new(), 0);
         for _ in 0..STEP_ENTRY_COUNT {
             let Some((position, data)) = batch.entries.pop_front() else {
-                if batch.is_current && batch.digest.is_some() {
-                    let completion = (self.group.get_last_index(), progress.request_time);
-                    progress.uncommitted_batches.push_back(completion);
+                if !batch.is_current {
+                    return false;
+                } else if let Some(age) = batch.evidence_age.filter(|_| batch.digest.is_some()) {
+                    let age_ns = u64::try_from(age.as_nanos()).ok();
+                    let time =
+                        age_ns.and_then(|age_ns| progress.request_time.0.checked_sub(age_ns));
+                    let index = self.group.get_last_index();
+                    progress.uncommitted_batches.extend(time.map(|time| (index, Time(time))));
                 }
                 progress.error = None;
+                drop(progress);
+                self.log_refusal(None);
                 return false;
             };
             entry.clear();
@@ -181,10 +200,29 @@ impl Partition {
 
     /// Records why the other site cannot supply the next entries.
     pub fn record_mirror_error(&self, error: String) {
+        let is_fork = error == source::FORK_CAUSE;
+        self.log_refusal(Some(if is_fork { Refusal::Forked } else { Refusal::Discontinued }));
         if let Some(mut progress) = self.borrow_progress()
             && progress.error.replace(error.clone()).is_none()
         {
             tracing::error!(partition = %self.id, error, "cannot follow the primary site");
+        }
+    }
+
+    /// Proposes `refusal` if it is new, so that the next leader knows it without the other site.
+    fn log_refusal(&self, refusal: Option<Refusal>) {
+        let logged = self.read_settled_ledger(|ledger| {
+            let is_supported = ledger.get_rules_version() >= SiteCommand::REFUSAL_RULES_VERSION;
+            (is_supported && ledger.site.is_following).then_some(ledger.site.refusal)
+        });
+        let (Some(logged), Some(mut progress)) = (logged, self.borrow_progress()) else { return };
+        let previous = progress.proposed_refusal.unwrap_or(logged);
+        // Another cause does not undo a fork.
+        let refusal = refusal.and(refusal.max(previous));
+        if refusal != previous
+            && self.group.propose(&SiteCommand::SetRefusal(refusal).create_entry()).is_ok()
+        {
+            progress.proposed_refusal = Some(refusal);
         }
     }
 
@@ -193,7 +231,7 @@ impl Partition {
             && let Ok(index) = self.group.propose(entry)
         {
             (progress.required_index, progress.proposed_position) = (index, None);
-            progress.error = None;
+            (progress.error, progress.proposed_refusal) = (None, None);
             // The site has no lag at its own seal.
             progress.synchronized_time = Some(self.system.get_time());
         }
@@ -235,7 +273,9 @@ impl Partition {
                 let time_us = ledger.select_generation_time(timestamp.0 / 1000, 0);
                 let id = GenerationId(self.system.generate_random().max(1));
                 append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
-                (SiteCommand::Activate { epoch, promotion: Some((other_id, time_us, id)) }, 0)
+                // A ledger that this site has written itself must not get its events again.
+                let version = ledger.protection.get_reference_version(own_id);
+                (SiteCommand::Activate { epoch, promotion: Some((other_id, time_us, id)) }, version)
             } else {
                 let is_due = site.successor == Some(own_id) && site.epoch <= epoch;
                 (is_due && self.find_own_error(ledger).is_none()).then_some(())?;
@@ -261,20 +301,21 @@ impl Partition {
         }
     }
 
-    /// Returns the state of the two sites, if this replica leads and has a ledger.
+    /// Returns the state of the two sites, if this replica leads and has applied its predecessors' entries.
     pub fn get_mirror_status(&self) -> Option<MirrorStatus> {
         let progress = self.borrow_progress()?;
         self.access_ledger(|ledger| {
-            let compute_lag_ns = || match progress.synchronized_time {
-                Some(time) => self.system.get_time().0 - time.0,
-                // A new leader knows only the age of the last entry.
-                None => self.get_wall_time().0.saturating_sub(ledger.get_log_time().0),
-            };
-            MirrorStatus {
+            let time = progress.synchronized_time.filter(|_| ledger.site.is_following);
+            let logged_error = ledger.site.refusal.map(|refusal| match refusal {
+                Refusal::Discontinued => "the primary site has refused to supply the next entries",
+                Refusal::Forked => source::FORK_CAUSE,
+            });
+            let error = self.find_own_error(ledger).or(progress.error.as_deref()).or(logged_error);
+            (ledger.applied_index >= progress.inherited_index).then(|| MirrorStatus {
                 site: SiteState::clone(&ledger.site),
-                lag_ms: ledger.site.is_following.then(|| compute_lag_ns() / 1_000_000),
-                error: self.find_own_error(ledger).map(str::to_owned).or(progress.error.clone()),
-            }
-        })
+                lag_ms: time.map(|time| (self.system.get_time().0 - time.0) / 1_000_000),
+                error: error.map(str::to_owned),
+            })
+        })?
     }
 }

@@ -30,6 +30,8 @@ pub(super) struct GroupState {
     pub subscribers: RefCell<Vec<Waker>>,
     pub committed_positions: Rc<crate::witness::CommittedPositions>,
     pub system: System,
+    /// The arguments of [`Group::set_eligible`] and [`Group::set_waiting`].
+    pub eligibility: std::cell::Cell<(bool, bool)>,
 }
 
 impl Drop for GroupState {
@@ -146,6 +148,12 @@ impl Group {
     /// Returns whether this replica is a voter with recent evidence that it lacks no committed entry.
     pub fn is_current(&self, now: Time) -> bool {
         self.get_consensus().is_current(now)
+    }
+
+    /// Returns when the last messages arrived which show that the group had committed nothing after
+    /// this replica's commit index. Only the leader has such evidence if there are over three voters.
+    pub fn find_evidence_time(&self, now: Time) -> Option<Time> {
+        self.get_consensus().find_evidence_time(now)
     }
 
     /// Makes an idle replica write to its disk, so that it notices a hang. A caller that waits for a
@@ -269,7 +277,20 @@ impl Group {
     /// hands over to an eligible standby, and an ineligible standby campaigns after eligible ones.
     /// An ineligible replica still leads if no other can.
     pub fn set_eligible(&self, is_eligible: bool) {
-        self.state.consensus.borrow_mut().set_eligible(is_eligible);
+        self.update_eligibility(is_eligible, self.state.eligibility.get().1);
+    }
+
+    /// Keeps the replica [ineligible](Self::set_eligible) while its whole node waits for a permission.
+    pub fn set_waiting(&self, is_waiting: bool) {
+        let (is_eligible, was_waiting) = self.state.eligibility.get();
+        if is_waiting != was_waiting {
+            self.update_eligibility(is_eligible, is_waiting);
+        }
+    }
+
+    fn update_eligibility(&self, is_eligible: bool, is_waiting: bool) {
+        self.state.eligibility.set((is_eligible, is_waiting));
+        self.state.consensus.borrow_mut().set_eligible(is_eligible && !is_waiting);
         self.address.wake();
     }
 

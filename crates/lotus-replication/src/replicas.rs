@@ -327,6 +327,7 @@ impl Replicas {
             consensus,
             archive,
             arena: RefCell::default(),
+            eligibility: (true, false).into(),
             subscribers,
             committed_positions: self.services.committed_positions.clone(),
             system: system.clone(),

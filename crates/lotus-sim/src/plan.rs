@@ -307,6 +307,7 @@ impl Plan {
         let list_addresses =
             |service| (0..node_count).map(|node| get_address(node, service)).collect();
         NodeOptions {
+            site_secrets: vec![SECRET],
             thread_count: match self.thread_counts[..] {
                 [count] => count,
                 ref counts => random.choose(counts),

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 /// The archived days, parts and pieces of all clusters, from one day on.
-pub(super) struct ArchivedPeriods {
+pub(crate) struct ArchivedPeriods {
     directories: Vec<PathBuf>,
     /// The canonical paths of the copies that the backup's cluster holds or links to. Others may
     /// be those of a trial restore.
@@ -29,7 +29,7 @@ type EqualCopies = Vec<(PathBuf, Archive)>;
 
 /// What the archive has of one partition's history before a backup.
 #[derive(Default)]
-pub(super) struct EarlierCopies {
+pub(crate) struct EarlierCopies {
     /// The path and first index of each copy. A loss marker has no index.
     pub paths: Vec<(PathBuf, Option<u64>)>,
     /// The copies that continue beyond the start of a later one, and the entries that precede that.
@@ -102,6 +102,12 @@ impl ArchivedPeriods {
                 journals: Copies { finished, ..Copies::default() }.into_journals(),
             };
         groups.into_iter().map(create_group).collect()
+    }
+
+    /// Returns the copies of `partition` that the cluster holds or links to, and that can be replayed.
+    pub fn list_own_journals(&self, partition: PartitionId) -> Vec<ClusterJournals> {
+        let groups = self.directories.iter().flat_map(|path| self.read_groups(path, partition));
+        groups.filter(|group| group.is_own && group.is_replayable).map(|it| it.journals).collect()
     }
 
     /// Selects the copies that lead to `archive`, which is that of `partition` in `backup`.

@@ -4,12 +4,18 @@ use super::archive_links::link_old_archive;
 use super::back_up_cluster;
 use super::contents::Backup;
 use super::restore::restore_stores;
+use crate::copies::JournalCopy;
+use crate::create::found_cluster;
 use crate::standby::{retry_until, write_site_files};
-use crate::{LocalClusterOptions, SiteView, create_cluster, list_peer_nodes, reserve_addresses};
-use anyhow::{Context, Result, ensure};
-use lotus_config::{ClusterConfig, NodeAddresses, ReferenceData, Settings};
-use lotus_node::{PeerSite, SiteChange, SiteRecord, SiteRole};
-use lotus_partition::create_first_mirror_entry;
+use crate::{
+    ClusterStatus, LocalClusterOptions, SiteLink, SiteView, list_peer_nodes, reserve_addresses,
+};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lotus_config::{ClusterConfig, Founding, NodeConfig, ReferenceData, Settings};
+use lotus_journal::LogPosition;
+use lotus_ledger::SourcePosition;
+use lotus_node::{EntryRequest, EntryResponse, PeerSite, SiteChange, SiteRecord, SiteRole};
+use lotus_partition::{MirrorCursor, MirrorRefusal, create_first_mirror_entry};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -21,12 +27,48 @@ pub struct StandbyOptions<'a> {
     pub directory: &'a Path,
     /// A backup of the primary site. Without one, its nodes write one beside `directory`.
     pub backup_directory: Option<&'a Path>,
-    /// The addresses of each node. Without any, the site is local, and as large as the primary.
-    pub addresses: Vec<NodeAddresses>,
+    /// The nodes, with ids from 0. Without any, the site is local, and as large as the primary.
+    pub nodes: Vec<NodeConfig>,
     /// The DNS name for each node's certificate, if it has one.
     pub host_names: Vec<Option<String>>,
     /// The node settings.
     pub settings: Settings,
+}
+
+/// Asks each leader of `primary` for the entries after `copies`. The inner error is its refusal.
+fn check_continuation(primary: &ClusterConfig, copies: &[JournalCopy]) -> Result<Result<()>> {
+    let (status, mut link) =
+        (ClusterStatus::fetch(primary, PRIMARY_TIMEOUT), SiteLink::new(primary));
+    // The primary site answers only its current standby site.
+    let requester = SiteView::fetch(primary)?.record.map_or(PeerSite::NONE.id, |it| it.peer.id);
+    for copy in copies {
+        let (partition, LogPosition { term, index }) =
+            (copy.name.partition, copy.get_archive().get_last_position());
+        let leader = status.partitions.get(usize::from(partition.0)).and_then(|it| it.leader);
+        let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;
+        let request = EntryRequest {
+            source: primary.cluster_id,
+            requester,
+            partition,
+            cursor: MirrorCursor::After(SourcePosition { index, term }),
+            record_version: None,
+            progress: None,
+        };
+        let address = status.nodes[usize::from(leader)].admin_address;
+        match link.call::<EntryResponse>(address, "/site/entries", &request)?.batch {
+            Ok(_) => {}
+            Err(MirrorRefusal::Unavailable) => {
+                bail!("the leader of partition {partition} cannot continue the backup")
+            }
+            Err(MirrorRefusal::Diverged(cause)) => {
+                return Ok(Err(anyhow!(
+                    "a standby site cannot continue partition {partition} of this backup, because \
+                     {cause}; take a new backup"
+                )));
+            }
+        }
+    }
+    Ok(Ok(()))
 }
 
 /// Writes the directory of a standby site, and makes it that of the running `primary`. Returns its
@@ -71,14 +113,20 @@ pub fn create_standby_site(
         "{} is not a backup of the primary site",
         backup_directory.display()
     );
-    let (mut addresses, mut _reservations) = (options.addresses, Vec::new());
-    let is_local = addresses.is_empty();
+    retry_until(Instant::now() + PRIMARY_TIMEOUT, || check_continuation(primary, &copies))??;
+    let (mut nodes, mut _reservations) = (options.nodes, Vec::new());
+    let is_local = nodes.is_empty();
     if is_local {
+        let addresses: Vec<_>;
         let blocks = (0..description.node_count).map(|_| reserve_addresses());
         (addresses, _reservations) = blocks.collect::<Result<_>>()?;
+        nodes = Founding::new(&addresses).nodes;
     }
+    // A later version would finalize the primary site's upgrade at the first switchover.
+    let initial_version = ClusterStatus::fetch(primary, PRIMARY_TIMEOUT).get_cluster_version();
+    let initial_version = initial_version.context("the primary site does not answer")?;
     let cluster_options = LocalClusterOptions {
-        node_count: addresses.len().try_into()?,
+        node_count: nodes.len().try_into()?,
         partition_count: Some(primary.partition_count),
         settings: options
             .settings
@@ -86,8 +134,11 @@ pub fn create_standby_site(
         reference_data: ReferenceData::default(),
     };
     let mut notices = Vec::new();
-    let config =
-        create_cluster(&directory, &addresses, &cluster_options, |config, transaction| {
+    let config = found_cluster(
+        &directory,
+        Founding { nodes, initial_version },
+        &cluster_options,
+        |config, transaction| {
             notices.extend(config.adopt_credentials(primary, &options.host_names)?);
             restore_stores(config, &copies, Some(create_first_mirror_entry), transaction)?;
             reference.restore_files(config, transaction)?;
@@ -108,6 +159,7 @@ pub fn create_standby_site(
             retry_until(Instant::now() + PRIMARY_TIMEOUT, || {
                 SiteView::fetch(primary)?.submit_change(primary, &change)
             })
-        })?;
+        },
+    )?;
     Ok((ClusterConfig::load(&config.path)?, notices))
 }

@@ -1,6 +1,6 @@
 //! A copy of the reference data that is in effect.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use lotus_access::{FirmRecord, RecordKey, ReferenceChange, ReferenceRecord};
 use lotus_config::{ClusterConfig, PendingRetention, SettingOverride, Settings};
 use lotus_types::{FirmId, Symbol};
@@ -115,6 +115,8 @@ impl Directory {
                 nodes.iter().filter(|node| !node.removed),
             )
             .map_err(anyhow::Error::msg)?;
+            crate::standby::check_other_site_replicas(config, settings.replicas)
+                .context("the setting replicas also applies to the venue's other site")?;
         }
         ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
         let previous = self.get_settings_text()?.to_owned();

@@ -4,18 +4,22 @@
 //! commands only wait for that.
 
 mod files;
+mod losses;
 mod primary;
+mod promotion;
 mod view;
 
 pub use files::{find_other_directory, list_peer_nodes, read_first_site_record};
 pub(crate) use files::{is_standby_directory, write_site_files};
-pub(crate) use primary::{PrimaryCheck, check_primary, retry_on_primary};
+pub use losses::replay_losses;
+pub(crate) use primary::{PrimaryCheck, check_primary, confirm_primary, retry_on_primary};
+pub use promotion::{PromotionOptions, PromotionResult, promote_site};
 pub use view::SiteView;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_node::{PeerSite, SiteChange, SiteRecord, SiteRole};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The primary site stops trading only while the standby site's lag is below this.
@@ -46,6 +50,20 @@ pub fn check_other_site_version(config: &ClusterConfig, version: u16) -> Result<
         );
     }
     Ok(())
+}
+
+/// Fails unless the venue's other site, if it has one, can hold `replica_count` replicas of a partition.
+pub(crate) fn check_other_site_replicas(config: &ClusterConfig, replica_count: u8) -> Result<()> {
+    let site = SiteView::fetch(config)?;
+    if site.get_record().is_err() {
+        return Ok(());
+    }
+    let other = site.fetch_other_site(config).context("the other site does not answer")?;
+    let placement = other.fetch_layout(config)?.placement;
+    let members = placement.iterate_nodes().filter(|&id| placement.is_member(id));
+    let nodes = members.map(|id| placement.get_node(id)).filter(|node| node.is_matching);
+    lotus_config::check_replica_zones(replica_count, nodes.map(|node| node.zone))
+        .map_err(anyhow::Error::msg)
 }
 
 fn wait_until_primary(config: &ClusterConfig, deadline: Instant) -> Result<SiteView> {
@@ -104,59 +122,63 @@ pub fn remove_standby_site(config: &ClusterConfig, timeout: Duration) -> Result<
     Ok(record.is_some())
 }
 
-/// The operator's decisions for [`promote_site`].
-#[derive(Clone, Copy, Default)]
-pub struct PromotionOptions {
-    /// Promotes a site that is already a primary, in case the other one was promoted meanwhile.
-    pub supersedes: bool,
-    /// Promotes a site that has stopped following.
-    pub accepts_divergence: bool,
+/// Waits until the standby site, if there is one, has committed the records of the primary site of
+/// `config` up to `version`. A promotion then keeps them.
+pub fn wait_for_standby_copy(
+    config: &ClusterConfig,
+    version: u64,
+    timeout: Duration,
+) -> Result<()> {
+    retry_until(Instant::now() + timeout, || {
+        let site = SiteView::fetch(config)?;
+        let Ok(record) = site.get_record() else { return Ok(()) };
+        if record.role == SiteRole::Primary && site.copied_version >= version {
+            return Ok(());
+        }
+        // Nodes of the previous release do not report the standby site's requests.
+        let other = site.fetch_other_site(config)?;
+        let other_record = other.get_record()?;
+        let has_copied = match other_record.role {
+            // A switchover completes only with every record.
+            SiteRole::Primary => !other_record.is_promoted && other_record.epoch >= record.epoch,
+            SiteRole::Standby => {
+                other_record.epoch >= record.epoch
+                    && record.role == SiteRole::Primary
+                    && other.copied_version >= version
+            }
+            SiteRole::Superseded => false,
+        };
+        ensure!(has_copied, "it has not copied version {version} of the reference data");
+        Ok(())
+    })
 }
 
-/// Makes the site of `config` the primary without the other one. Returns its state, and a time before
-/// which it has every acknowledged request, if it knows a later one than its logs show.
-pub fn promote_site(
+/// Lets the primary site of `config` trade without an answer of the other site, on the operator's word
+/// that it was not promoted. Returns false if no node has waited.
+pub fn resume_site(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
+    let (deadline, site) = (Instant::now() + timeout, SiteView::fetch(config)?);
+    let &SiteRecord { epoch, role, .. } = site.get_record()?;
+    ensure!(role == SiteRole::Primary, "this site is not the primary, and nothing was changed");
+    let other_record = site.fetch_other_site(config).ok().and_then(|other| other.record);
+    ensure!(
+        other_record.is_none_or(|it| it.epoch < epoch + u64::from(it.role != SiteRole::Primary)),
+        "the other site was promoted, and nothing was changed; run `lotus standby rejoin` for this one"
+    );
+    let (_, has_changed) = resume_until_primary(config, epoch, deadline)?;
+    Ok(has_changed)
+}
+
+/// Waits until the site trades, and resumes each node that waits in `epoch`. Also returns whether any did.
+fn resume_until_primary(
     config: &ClusterConfig,
-    options: PromotionOptions,
-    timeout: Duration,
-) -> Result<(SiteView, Option<SystemTime>)> {
-    let (deadline, start_time) = (Instant::now() + timeout, SystemTime::now());
-    let site = SiteView::fetch(config)?;
-    let record = site.get_record()?;
-    let has_following = site.partitions.values().any(|status| status.site.is_following);
-    let is_complete = record.is_promoted || !has_following && site.check_leaders().is_ok();
-    if record.role != SiteRole::Primary || !is_complete || options.supersedes {
-        if let Ok(other) = site.fetch_other_site(config) {
-            ensure!(
-                other.record.is_none_or(|record| record.role != SiteRole::Primary),
-                "the primary site still runs, and nothing was changed; use `lotus standby \
-                 switchover`, or stop all its nodes first"
-            );
-            ensure!(
-                !(record.role == SiteRole::Primary && is_complete),
-                "this site is already the primary and the other site answers, so nothing was changed"
-            );
-        }
-        if !options.accepts_divergence {
-            site.check_errors().context(
-                "nothing was changed, because this site's history may differ from what members were \
-                 told; add --accept-divergence to promote it, or restore a backup",
-            )?;
-        }
-        let time_ms = start_time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
-        let change = SiteChange::Promote { epoch: record.epoch, time_ms };
-        retry_until(deadline, || SiteView::fetch(config)?.submit_change(config, &change))?;
-    } else if !record.is_promoted && site.fetch_other_site(config).is_err() {
-        bail!(
-            "this site is already a primary, and nothing was changed; if the other site, which does \
-             not answer, was promoted and is lost, add --supersede"
-        );
-    }
-    let complete_time = site.find_lag_ms().ok().filter(|_| record.role == SiteRole::Standby);
-    let complete_time = complete_time.map(|lag_ms| start_time - Duration::from_millis(lag_ms));
-    let site = wait_until_primary(config, deadline).context(
-        "the promotion has started, and completes by itself once every partition has a quorum; \
-         run the command again to wait",
-    )?;
-    Ok((site, complete_time))
+    epoch: u64,
+    deadline: Instant,
+) -> Result<(SiteView, bool)> {
+    let mut resumed_count = 0;
+    let site = retry_until(deadline, || {
+        let site = SiteView::fetch(config)?;
+        resumed_count += site.resume_nodes(config, epoch)?;
+        site.check_trading().map(|()| site)
+    })?;
+    Ok((site, resumed_count > 0))
 }

@@ -9,17 +9,22 @@ use std::time::{Duration, Instant};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns false if the site is known not to be the primary. It asks no node of a venue with one site.
+/// Returns false if the site is known not to be the primary.
 fn may_be_primary(config: &ClusterConfig) -> bool {
-    let statuses = find_other_directory(config).and_then(|_| {
-        call_all_nodes::<SiteStatus>(config, NODE_TIMEOUT, |client| client.get_json("/site"))
-    });
+    let statuses =
+        call_all_nodes::<SiteStatus>(config, NODE_TIMEOUT, |client| client.get_json("/site"));
     let records = statuses.into_iter().flatten().filter_map(|(_, status)| status.record);
     records.max_by_key(|record| record.epoch).is_none_or(|record| record.role == SiteRole::Primary)
 }
 
-/// Fails if the site of `config` is known not to be the primary.
+/// Like [`confirm_primary`], but delays no urgent command unless the directory names another site. A
+/// copy from before `lotus standby create` does not, so the command also needs a [`PrimaryCheck`].
 pub(crate) fn check_primary(config: &ClusterConfig) -> Result<()> {
+    find_other_directory(config).map_or(Ok(()), |_| confirm_primary(config))
+}
+
+/// Fails if the site of `config` is known not to be the primary.
+pub(crate) fn confirm_primary(config: &ClusterConfig) -> Result<()> {
     ensure!(
         may_be_primary(config),
         "this site is not the primary, and nothing was changed; give --dir the other site"
@@ -37,7 +42,7 @@ impl PrimaryCheck {
         Self { next_time: Instant::now() + CHECK_INTERVAL }
     }
 
-    /// Like [`check_primary`], but at most once per [`CHECK_INTERVAL`].
+    /// Like [`confirm_primary`], but at most once per [`CHECK_INTERVAL`].
     pub fn poll_role(&mut self, config: &ClusterConfig) -> Result<()> {
         if Instant::now() >= self.next_time {
             ensure!(

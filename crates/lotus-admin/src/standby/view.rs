@@ -1,6 +1,7 @@
 //! The state of one site, merged from the `GET /site` answers of its nodes.
 
 use super::list_peer_nodes;
+use crate::admin::SecretRefused;
 use crate::{AdminClient, map_concurrently};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
@@ -24,6 +25,14 @@ pub struct SiteView {
     pub partitions: BTreeMap<PartitionId, MirrorStatus>,
     /// The highest cluster version that all its nodes support, if all have answered.
     pub max_version: Option<u16>,
+    /// Whether every node that has answered with `record` [waits](SiteStatus::is_waiting).
+    pub is_waiting: bool,
+    /// The highest [`SiteStatus::copied_version`] of those nodes.
+    pub(super) copied_version: u64,
+    /// The latest Unix time of any node.
+    pub(super) time_ms: u64,
+    /// The nodes that wait.
+    waiting_addresses: Vec<SocketAddr>,
     partition_count: u16,
     trading_count: usize,
     has_reference_data: bool,
@@ -44,16 +53,37 @@ impl SiteView {
         Self::fetch_nodes(config, peer.id, &peer.nodes)
     }
 
+    /// Returns whether `result`, which is that of a fetch, shows a running node.
+    pub fn is_running(result: &Result<Self>) -> bool {
+        result.as_ref().map_or_else(|error| error.is::<SecretRefused>(), |_| true)
+    }
+
+    /// Returns a client for the node at `address` of the site `id`.
+    pub(crate) fn create_client(
+        config: &ClusterConfig,
+        id: SiteId,
+        address: SocketAddr,
+    ) -> AdminClient {
+        match id == config.cluster_id {
+            true => AdminClient::for_cluster(config, address),
+            false => AdminClient::for_other_site(config, address),
+        }
+    }
+
     fn fetch_nodes(config: &ClusterConfig, id: SiteId, nodes: &[PeerNode]) -> Result<Self> {
         let results = map_concurrently(nodes, |&PeerNode { admin_address: address, .. }| {
-            let client = AdminClient::for_cluster(config, address).with_timeout(STATUS_TIMEOUT);
+            let client = Self::create_client(config, id, address).with_timeout(STATUS_TIMEOUT);
             let status: SiteStatus = client.get_json("/site")?;
             ensure!(status.id == id, "another cluster answers at {address}");
             Ok((address, status))
         });
-        let (mut answers, mut error) = (Vec::new(), None);
+        let (mut answers, mut error) = (Vec::new(), None::<anyhow::Error>);
         for result in results {
-            result.map_or_else(|cause| error = Some(cause), |answer| answers.push(answer));
+            match result {
+                Ok(answer) => answers.push(answer),
+                Err(_) if error.as_ref().is_some_and(|error| error.is::<SecretRefused>()) => {}
+                Err(cause) => error = Some(cause),
+            }
         }
         let get_epoch = |status: &SiteStatus| status.record.as_ref().map(|record| record.epoch);
         let Some((_, newest)) = answers.iter().max_by_key(|(_, status)| get_epoch(status)) else {
@@ -70,6 +100,10 @@ impl SiteView {
                 .map(|it| it.max_version)
                 .min()
                 .filter(|_| error.is_none()),
+            is_waiting: current.clone().all(|(_, status)| status.is_waiting),
+            copied_version: current.clone().map(|(_, it)| it.copied_version).max().unwrap_or(0),
+            time_ms: statuses.clone().map(|status| status.time_ms).max().unwrap_or(0),
+            waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
             partition_count: config.partition_count,
             trading_count: statuses.clone().map(|status| status.trading_count).sum(),
             has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),
@@ -95,6 +129,10 @@ impl SiteView {
     pub fn check_trading(&self) -> Result<()> {
         let role = self.record.as_ref().map_or(SiteRole::Primary, |record| record.role);
         ensure!(role == SiteRole::Primary, "the site is not the primary");
+        ensure!(
+            !self.is_waiting,
+            "the site waits for the other one's answer, or for `lotus standby resume`"
+        );
         self.check_errors()?;
         self.check_leaders()?;
         let waiting_count = usize::from(self.partition_count).saturating_sub(self.trading_count);
@@ -123,15 +161,31 @@ impl SiteView {
         self.check_leaders()?;
         ensure!(self.has_reference_data, "the site is still copying the reference data");
         let lags = self.partitions.values().map(|status| status.lag_ms);
-        let lags: Vec<_> = lags.collect::<Option<_>>().context("the site is still handing over")?;
+        let lags: Vec<_> = lags.collect::<Option<_>>().context(
+            "a partition is still handing over, or has not caught up since its last election",
+        )?;
         Ok(lags.into_iter().max().unwrap_or(0))
+    }
+
+    /// Returns the layout that the first of its nodes has.
+    pub(crate) fn fetch_layout(&self, config: &ClusterConfig) -> Result<lotus_placement::Layout> {
+        Self::create_client(config, self.id, self.addresses[0]).get_json("/layout")
+    }
+
+    /// Tells each node that waits that the other site has not superseded `epoch`. Returns their number.
+    pub(super) fn resume_nodes(&self, config: &ClusterConfig, epoch: u64) -> Result<usize> {
+        let results = map_concurrently(&self.waiting_addresses, |&address| {
+            let client = AdminClient::for_cluster(config, address).with_timeout(STATUS_TIMEOUT);
+            client.post_json::<()>("/site", &SiteChange::Resume { epoch })
+        });
+        results.into_iter().collect::<Result<Vec<()>>>().map(|answers| answers.len())
     }
 
     /// Commits `change` through the first node that can.
     pub(crate) fn submit_change(&self, config: &ClusterConfig, change: &SiteChange) -> Result<()> {
         let mut result = Ok(());
         for &address in &self.addresses {
-            result = AdminClient::for_cluster(config, address).post_json("/site", change);
+            result = Self::create_client(config, self.id, address).post_json("/site", change);
             if result.is_ok() {
                 break;
             }

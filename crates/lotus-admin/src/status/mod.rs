@@ -207,6 +207,12 @@ impl ClusterStatus {
         self.iterate_answers().max_by_key(|(_, status)| status.control.version)?.1.site_role
     }
 
+    /// Returns whether every node that answered waits for the venue's other site.
+    pub fn is_waiting_for_site(&self) -> bool {
+        let mut answers = self.iterate_answers().peekable();
+        answers.peek().is_some() && answers.all(|(_, status)| status.is_waiting_for_site)
+    }
+
     /// Iterates over the nodes that answered.
     pub fn iterate_answers(&self) -> impl Iterator<Item = (&NodeReport, &NodeStatus)> {
         self.nodes.iter().filter_map(|node| Some((node, node.parsed_status.as_ref()?)))

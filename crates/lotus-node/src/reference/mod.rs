@@ -75,7 +75,7 @@ impl Follower {
     fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
         let (reference, now) = (&*self.site.reference, context.get_time());
         let Dispatcher { gateway, partitions, .. } = &*self.site.dispatcher;
-        self.site.follow_record(now);
+        self.site.follow_record();
         for partition in partitions.list_partitions() {
             if self.outages.poll_partition(&partition) {
                 partition.request_market_poll();

@@ -42,7 +42,7 @@ pub struct RecordResponse {
     changes: Option<(Vec<(String, Record)>, u64)>,
     /// Whether the responder has no later version.
     is_complete: bool,
-    /// Whether the responder hears the leader of its control group.
+    /// Whether the responder hears the leader of its control group, and has had a majority's records.
     pub is_current: bool,
 }
 
@@ -93,14 +93,19 @@ impl Node {
         nodes: Vec<PeerNode>,
     ) -> RecordResponse {
         let (control, record) = (&self.control, read_record(&self.control));
+        // The other site may be unable to get an answer from this one's requests.
+        self.group.confirmation.record_requester_epoch(request.epoch);
         let is_activated = record.as_ref().is_some_and(|record| {
             record.epoch > request.epoch
                 || (record.epoch, record.role) == (request.epoch, SiteRole::Primary)
         });
         let activation = control.get_record(ACTIVATION_KEY).map_or(0, |record| record.version);
-        let changes =
-            (request.is_copying && is_activated && !self.is_discarded(request.after_version))
-                .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
+        let is_copying =
+            request.is_copying && is_activated && !self.is_discarded(request.after_version);
+        let copied_version = request.after_version.filter(|_| is_copying);
+        self.group.copied_version.fetch_max(copied_version.unwrap_or(0), Ordering::Relaxed);
+        let changes = is_copying
+            .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
         let layout_version = control.get_layout().version;
         RecordResponse {
             request,
@@ -109,7 +114,8 @@ impl Node {
             is_complete: (changes.as_ref())
                 .is_some_and(|&(_, version)| control.list_changes(version, 1).is_empty()),
             changes,
-            is_current: self.peers.get_leader(CONTROL_GROUP).is_some(),
+            is_current: self.peers.get_leader(CONTROL_GROUP).is_some()
+                && self.group.confirmation.is_synchronized(),
         }
     }
 
@@ -147,9 +153,10 @@ impl Node {
             && other.epoch == own.epoch
             && response.site.id != own_id;
         let epoch = other.epoch + u64::from(is_conflict);
-        // A node that hears no leader may have missed its site's promotion.
-        if response.is_current || epoch > own.epoch {
-            self.group.peer_epoch.fetch_max(epoch, Ordering::Relaxed);
+        // A node that is not current may have missed its site's promotion. Another cluster at its
+        // address knows nothing about that site.
+        if (response.is_current && response.site.id == own.peer.id) || epoch > own.epoch {
+            self.group.confirmation.confirm_epoch(epoch);
         }
         let record = if epoch > own.epoch && !is_switchover {
             tracing::error!(epoch, "the other site has superseded this one");

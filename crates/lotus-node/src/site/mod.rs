@@ -4,6 +4,7 @@
 //! follow that record, so a change that has committed completes by itself. A driver carries the
 //! requests of `link` between the sites.
 
+mod confirmation;
 mod link;
 mod record;
 mod selector;
@@ -17,12 +18,13 @@ use crate::Node;
 use crate::days::Days;
 use crate::dispatch::Dispatcher;
 use crate::shards::ShardGroup;
+pub(crate) use confirmation::{Confirmation, ConfirmationExchange};
 use lotus_access::{ACTIVATION_KEY, Reference};
 use lotus_feed::FeedPublisher;
-use lotus_ledger::SiteId;
+use lotus_ledger::{Ledger, SiteId};
 use lotus_partition::MirrorStatus;
-use lotus_placement::Submission;
-use lotus_runtime::Time;
+use lotus_placement::{Change, LayoutChange, Submission};
+use lotus_transport::Peers;
 use lotus_types::PartitionId;
 use record::SITE_KEY;
 pub(crate) use record::{is_primary, read_record};
@@ -31,12 +33,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 pub(crate) use token::create_token_exchange;
-
-/// A node that starts serves no partition and no login for this long, unless the other site has answered. That site
-/// may have been promoted meanwhile.
-const PEER_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One shard's view of its site.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +50,16 @@ pub struct SiteStatus {
     pub partitions: Vec<(PartitionId, MirrorStatus)>,
     /// Those of them that accept orders.
     pub trading_count: usize,
+    /// Whether the site is the primary, but the node does not know yet that the other was not promoted.
+    #[serde(default)]
+    pub is_waiting: bool,
+    /// The version of the primary site's records up to which the standby site has committed them, as
+    /// far as the node knows.
+    #[serde(default)]
+    pub copied_version: u64,
+    /// The node's Unix time.
+    #[serde(default)]
+    pub time_ms: u64,
 }
 
 /// Applies the site's record to one shard.
@@ -61,38 +68,28 @@ pub(crate) struct Site {
     pub dispatcher: Rc<Dispatcher>,
     pub days: Rc<Days>,
     pub feed_publisher: Option<Rc<FeedPublisher>>,
-    pub confirmation: Confirmation,
-    /// Its last result.
-    pub was_confirmed: Cell<bool>,
-    /// The write of the record that a login's token has caused, while it is in flight.
-    pub fence: RefCell<Option<Submission>>,
-}
-
-/// Decides whether the site may act, as far as the other site is concerned.
-#[derive(Clone)]
-pub(crate) struct Confirmation {
+    pub peers: Peers,
     pub group: Arc<ShardGroup>,
-    pub start_time: Time,
-}
-
-impl Confirmation {
-    pub fn check_record(&self, record: &SiteRecord, now: Time) -> bool {
-        match self.group.peer_epoch.load(Ordering::Relaxed) {
-            _ if record.role == SiteRole::Superseded => false,
-            _ if self.group.proved_epoch.load(Ordering::Relaxed) > record.epoch => false,
-            0 if record.is_only_site() => true,
-            0 => now >= self.start_time + PEER_CHECK_TIMEOUT,
-            peer_epoch => peer_epoch <= record.epoch,
-        }
-    }
+    /// `Some` on shard 0.
+    pub exchange: Option<RefCell<ConfirmationExchange>>,
+    /// The last result of [`Confirmation::check_record`].
+    pub was_confirmed: Cell<bool>,
+    /// The write of the record that a later epoch has caused, while it is in flight.
+    pub fence: RefCell<Option<Submission>>,
+    /// The finalization that the other site's rules have caused, while it is in flight.
+    pub finalization: RefCell<Option<Submission>>,
 }
 
 impl Site {
     /// Opens or closes the ports, and proposes the seals and activations that are due.
-    pub fn follow_record(&self, now: Time) {
+    pub fn follow_record(&self) {
         let (control, own_id) = (&self.reference.control, self.reference.cluster_id);
-        let Some(record) = read_record(control) else { return };
-        let is_confirmed = self.confirmation.check_record(&record, now);
+        let (confirmation, record) = (&self.group.confirmation, read_record(control));
+        if let Some(exchange) = &self.exchange {
+            exchange.borrow_mut().poll_facts(confirmation, control, record.as_ref());
+        }
+        let Some(record) = record else { return };
+        let is_confirmed = confirmation.check_record(&record);
         let has_changed = self.was_confirmed.replace(is_confirmed) != is_confirmed;
         self.update_ports(&record, is_confirmed);
         self.submit_fence(&record);
@@ -101,6 +98,8 @@ impl Site {
             if has_changed {
                 partition.handle_site_confirmation(is_confirmed);
             }
+            partition.group.set_waiting(confirmation.is_waiting(&record));
+            self.follow_rules(partition.access_ledger(Ledger::get_rules_version));
             let is_promotion = record.is_promoted && record.role == SiteRole::Primary;
             if record.role != SiteRole::Superseded {
                 let version = get_version(ACTIVATION_KEY);
@@ -127,16 +126,32 @@ impl Site {
         }
     }
 
-    /// Stops the whole site for good if a login has proved a later epoch. The write fails if `record`
-    /// is outdated, as it can be during a switchover.
+    /// Stops the whole site for good if a login or a request has shown a later epoch. The write fails
+    /// if `record` is outdated, as it can be during a switchover.
     fn submit_fence(&self, record: &SiteRecord) {
         let (control, mut fence) = (&self.reference.control, self.fence.borrow_mut());
         fence.take_if(|submission| submission.take_result().is_some());
-        let epoch = self.confirmation.group.proved_epoch.load(Ordering::Relaxed);
-        if epoch > record.epoch && fence.is_none() {
-            tracing::warn!(epoch, "a client has logged in at a site with a later epoch");
+        if let Some(epoch) = self.group.confirmation.find_later_epoch(record)
+            && fence.is_none()
+        {
+            tracing::warn!(epoch, "a login or the other site has shown a later site epoch");
             let change = record::create_record_change(control, &record.clone().supersede(epoch));
             *fence = Some(control.submit(change));
+        }
+    }
+
+    /// Finalizes this site's upgrade once a log has copied the rules of the next cluster version. The
+    /// previous release cannot apply that log, and refuses to start only at a finalized version.
+    fn follow_rules(&self, rules_version: Option<u16>) {
+        let (control, mut submission) = (&self.reference.control, self.finalization.borrow_mut());
+        submission.take_if(|submission| submission.take_result().is_some());
+        if let Some(version) = rules_version.filter(|&it| it > self.peers.get_cluster_version())
+            && submission.is_none()
+        {
+            // The other site's finalization has checked every member of this one.
+            let supporting_nodes = control.get_layout().placement.iterate_nodes().collect();
+            let change = LayoutChange::FinalizeVersion { version, supporting_nodes };
+            *submission = Some(control.submit(Change::Layout(change)));
         }
     }
 
@@ -154,15 +169,27 @@ impl Site {
 }
 
 impl Node {
+    /// See [`SiteStatus::is_waiting`].
+    pub(crate) fn is_waiting_for_site(&self) -> bool {
+        read_record(&self.control).is_some_and(|it| self.group.confirmation.is_waiting(&it))
+    }
+
     /// Returns this shard's view of its site.
     pub fn get_site_status(&self) -> SiteStatus {
         let partitions = self.list_partitions();
         let statuses = partitions.iter().filter_map(|it| Some((it.id, it.get_mirror_status()?)));
+        let (record, progress) = (read_record(&self.control), record::read_progress(&self.control));
         SiteStatus {
             id: self.reference.cluster_id,
-            record: read_record(&self.control),
+            is_waiting: self.is_waiting_for_site(),
+            copied_version: match is_primary(&self.control) {
+                true => self.group.copied_version.load(Ordering::Relaxed),
+                false => progress.version.unwrap_or(0),
+            },
+            time_ms: self.root.get_system().get_wall_time() / 1_000_000,
+            record,
             max_version: self.control.get_status().supported_versions.max,
-            has_reference_data: record::read_progress(&self.control).has_completed,
+            has_reference_data: progress.has_completed,
             partitions: statuses.collect(),
             trading_count: partitions.iter().filter(|partition| partition.is_trading()).count(),
         }

@@ -15,6 +15,8 @@ use std::net::SocketAddr;
 
 pub(super) const SITE_KEY: &str = "site";
 const PROGRESS_KEY: &str = "site/progress";
+/// It exceeds the Unix time in milliseconds until the year 2109.
+const SUPERSEDING_STEP: u64 = 1 << 42;
 
 /// What a site does. The order is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +70,7 @@ pub struct SiteRecord {
     pub is_promoted: bool,
     /// The other site.
     pub peer: PeerSite,
-    /// The secret from which every site of the venue computes the proof of an epoch.
+    /// With the admin secret, the key from which every site of the venue computes the proof of an epoch.
     pub token_key: [u8; 32],
 }
 
@@ -81,6 +83,16 @@ impl SiteRecord {
     /// Returns whether this is the primary site, and its standby site was removed.
     pub fn is_only_site(&self) -> bool {
         self.role == SiteRole::Primary && self.find_peer().is_none()
+    }
+
+    /// Returns the epoch of a promotion at the Unix time `time_ms`. One that `supersedes` exceeds the
+    /// other site's unknown promotion whatever the clocks show. Otherwise the later of two wins.
+    pub fn compute_promotion_epoch(&self, time_ms: u64, supersedes: bool) -> u64 {
+        match supersedes {
+            true => self.epoch + SUPERSEDING_STEP,
+            false => self.epoch / SUPERSEDING_STEP * SUPERSEDING_STEP + time_ms % SUPERSEDING_STEP,
+        }
+        .max(self.epoch + 2)
     }
 
     /// Returns the record after the other site's promotion to `epoch`.
@@ -115,9 +127,14 @@ pub enum SiteChange {
     Promote {
         /// The epoch that ends.
         epoch: u64,
-        /// The operator's Unix time. It becomes the epoch, so that the later of two sites' promotions
-        /// wins. The epoch rises by at least 2, which exceeds a switchover that the site has missed.
+        /// The result of [`SiteRecord::compute_promotion_epoch`]. The epoch rises by at least 2,
+        /// which exceeds a switchover that the site has missed.
         time_ms: u64,
+    },
+    /// Tells one node of the primary site of `epoch` that the other site has not been promoted.
+    Resume {
+        /// The current epoch.
+        epoch: u64,
     },
 }
 
@@ -224,12 +241,15 @@ impl Node {
                 if record.epoch == epoch
                     || (record.role, record.epoch) == (Primary, time_ms.max(epoch + 2)) =>
             {
-                SiteRecord {
-                    epoch: time_ms.max(epoch + 2),
-                    role: Primary,
-                    is_promoted: true,
-                    ..record
-                }
+                let epoch = time_ms.max(epoch + 2);
+                self.group.confirmation.record_resumed_epoch(epoch);
+                SiteRecord { epoch, role: Primary, is_promoted: true, ..record }
+            }
+            (SiteChange::Resume { epoch }, Some(record))
+                if (record.role, record.epoch) == (Primary, epoch) =>
+            {
+                self.group.confirmation.record_resumed_epoch(epoch);
+                record
             }
             (_, Some(SiteRecord { role, epoch, .. })) => {
                 return Err(format!("the site has become {role:?} in epoch {epoch} meanwhile"));
@@ -237,5 +257,40 @@ impl Node {
         };
         Ok((current.as_ref() != Some(&record))
             .then(|| create_record_change(&self.control, &record)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(epoch: u64) -> SiteRecord {
+        let (role, peer) = (SiteRole::Primary, PeerSite::NONE);
+        SiteRecord { epoch, role, is_promoted: false, peer, token_key: [0; 32] }
+    }
+
+    #[test]
+    fn orders_alternating_promotions_although_each_clock_is_slower_than_the_last() {
+        let now_ms = 1_800_000_000_000;
+        for first_epoch in [1, now_ms - 1, SUPERSEDING_STEP + 1] {
+            let mut epochs = [first_epoch; 2];
+            for step in 0..6 {
+                let (index, time_ms) = (step % 2, now_ms - 300_000 * step as u64);
+
+                epochs[index] =
+                    create_record(epochs[index]).compute_promotion_epoch(time_ms, step > 0);
+
+                assert!(epochs[index] > epochs[1 - index] + 1, "step {step}: {epochs:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn orders_plain_promotions_by_time_after_a_superseding_one() {
+        let [earlier, later] = [(2, 1000), (1, 2000)].map(|(epoch, time_ms)| {
+            create_record(SUPERSEDING_STEP + epoch).compute_promotion_epoch(time_ms, false)
+        });
+
+        assert!(earlier < later, "{earlier}, {later}");
     }
 }

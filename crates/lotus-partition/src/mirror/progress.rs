@@ -26,9 +26,9 @@ pub(crate) struct StandbyReport {
 impl Partition {
     /// Returns the progress of this replica, if it leads and follows the other site.
     pub fn get_standby_progress(&self) -> Option<StandbyProgress> {
-        let status = self.get_mirror_status()?;
+        let status = self.get_mirror_status().filter(|status| status.site.is_following)?;
         let copied_index = status.site.source.map_or(0, |source| source.index);
-        Some(StandbyProgress { copied_index, lag_ms: status.lag_ms? })
+        Some(StandbyProgress { copied_index, lag_ms: status.lag_ms.unwrap_or(u64::MAX) })
     }
 
     /// Records the `progress` that the standby `site` has stated in a request.
@@ -54,7 +54,7 @@ impl Partition {
     /// See [`PartitionStatus::mirror_lag_ms`](crate::PartitionStatus::mirror_lag_ms).
     pub(crate) fn find_mirror_lag_ms(&self) -> Option<u64> {
         if self.is_following_site() {
-            return self.get_mirror_status()?.lag_ms;
+            return Some(self.get_standby_progress()?.lag_ms);
         }
         Some(self.find_standby_report()?.map_or(u64::MAX, |report| {
             let age_ms = (self.system.get_time().0 - report.arrival_time.0) / 1_000_000;

@@ -4,8 +4,10 @@ use crate::Partition;
 use bytes::Bytes;
 use lotus_journal::{Archive, Entry, get_fork_count};
 use lotus_ledger::{Ledger, SiteId, SourcePosition};
-use serde::{Deserialize, Serialize};
+use lotus_runtime::Time;
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// The entries that one call takes from memory, on the scheduler thread.
 const STEP_ENTRY_COUNT: u64 = 512;
@@ -40,10 +42,43 @@ pub struct MirrorBatch {
     pub entries: VecDeque<(SourcePosition, Bytes)>,
     /// The digest of the output after them, if they are all that the replica has applied.
     pub digest: Option<u64>,
-    /// Whether the replica follows a live leader.
+    /// Whether the replica has recent evidence of its group's commit index.
     pub is_current: bool,
     /// No entry reflects a later version of the source's control group.
     pub reference_version: u64,
+    /// With a `digest`, it has every entry that was committed this long before it was read. It must be
+    /// last: the previous release neither reads nor sends it.
+    #[serde(deserialize_with = "deserialize_evidence_age")]
+    pub evidence_age: Option<Duration>,
+}
+
+/// A current replica of the previous release has evidence of at most this age, with default settings.
+const UNSTATED_EVIDENCE_AGE: Duration = Duration::from_millis(200);
+
+fn deserialize_evidence_age<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Duration>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(Some(UNSTATED_EVIDENCE_AGE)))
+}
+
+/// Times before which the group had committed nothing after some index of this replica.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CommitEvidence {
+    /// The latest time whose index the ledger has reached.
+    applied_time: Option<Time>,
+    /// A later time and its index. Under load the ledger is always behind the newest commit index.
+    unapplied: Option<(Time, u64)>,
+}
+
+impl CommitEvidence {
+    fn add_sample(&mut self, sample: Option<(Time, u64)>, applied_index: u64) {
+        for (time, index) in self.unapplied.take().into_iter().chain(sample) {
+            match index <= applied_index {
+                true => self.applied_time = self.applied_time.max(Some(time)),
+                false => _ = self.unapplied.get_or_insert((time, index)),
+            }
+        }
+    }
 }
 
 impl MirrorBatch {
@@ -112,7 +147,7 @@ impl UnreadBatch {
     }
 }
 
-const FORK_CAUSE: &str = "the primary site's partition has had a forced recovery";
+pub(super) const FORK_CAUSE: &str = "the primary site's partition has had a forced recovery";
 
 impl Partition {
     /// Starts to read the entries after `cursor` that this site, `own_id`, has logged itself.
@@ -121,9 +156,29 @@ impl Partition {
         own_id: SiteId,
         cursor: MirrorCursor,
     ) -> Result<UnreadBatch, MirrorRefusal> {
-        let is_current = self.is_current();
-        let capture = |ledger: &Ledger| self.capture_entries(ledger, own_id, cursor, is_current);
+        let sample = self.sample_commit_index();
+        let capture = |ledger: &Ledger| self.capture_entries(ledger, own_id, cursor, sample);
         self.access_ledger(capture).unwrap_or(Err(MirrorRefusal::Unavailable))
+    }
+
+    /// Returns a recent time and the replica's commit index, if the group had then committed nothing later.
+    fn sample_commit_index(&self) -> Option<(Time, u64)> {
+        let delay = self.get_evidence_delay().filter(|_| self.is_current())?;
+        let arrival_time = self.group.find_evidence_time(self.system.get_time())?;
+        let send_time = Time(arrival_time.0.checked_sub(delay.as_nanos() as u64)?);
+        Some((send_time, self.group.get_commit_index()))
+    }
+
+    /// Adds `sample`, and returns [`MirrorBatch::evidence_age`].
+    fn update_commit_evidence(
+        &self,
+        sample: Option<(Time, u64)>,
+        applied_index: u64,
+    ) -> Option<Duration> {
+        let (now, mut evidence) = (self.system.get_time(), self.commit_evidence.get());
+        evidence.add_sample(sample, applied_index);
+        self.commit_evidence.set(evidence);
+        evidence.applied_time.map(|time| Duration::from_nanos(now.0.saturating_sub(time.0)))
     }
 
     fn capture_entries(
@@ -131,7 +186,7 @@ impl Partition {
         ledger: &Ledger,
         own_id: SiteId,
         cursor: MirrorCursor,
-        is_current: bool,
+        sample: Option<(Time, u64)>,
     ) -> Result<UnreadBatch, MirrorRefusal> {
         let (site, group) = (&ledger.site, &self.group);
         if site.source.is_some() || self.is_generation_due(ledger) {
@@ -163,12 +218,45 @@ impl Partition {
         let tail = indexes.map_while(|index| group.get_committed_entry(index)).collect();
         let archive = (first_index < memory_index).then(|| group.get_archive());
         let batch = MirrorBatch {
+            evidence_age: self.update_commit_evidence(sample, ledger.applied_index),
             cursor,
             entries: VecDeque::new(),
             digest: (!ledger.is_paused()).then(|| ledger.compute_output_digest()),
-            is_current,
+            is_current: sample.is_some(),
             reference_version: ledger.protection.get_reference_version(own_id),
         };
         Ok(UnreadBatch { batch, first_index, last_index, fork_count, archive, tail })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_evidence_only_once_its_index_is_applied() {
+        let mut evidence = CommitEvidence::default();
+        for (sample, applied_index, expected) in [
+            (Some((10, 5)), 4, None),
+            (Some((20, 9)), 4, None),
+            (Some((30, 12)), 11, Some(10)),
+            (None, 12, Some(30)),
+            (Some((40, 12)), 12, Some(40)),
+        ] {
+            evidence.add_sample(sample.map(|(time, index)| (Time(time), index)), applied_index);
+
+            assert_eq!(evidence.applied_time, expected.map(Time));
+        }
+    }
+
+    #[test]
+    fn assumes_the_oldest_evidence_for_a_batch_of_the_previous_release() {
+        let fields = (MirrorCursor::Activation(1), Vec::<u8>::new(), Some(7_u64), true, 0_u64);
+        let mut bytes = Vec::new();
+        lotus_ledger::encoding::append_encoded(&mut bytes, &fields);
+
+        let batch: MirrorBatch = postcard::from_bytes(&bytes).unwrap();
+
+        assert_eq!((batch.digest, batch.evidence_age), (Some(7), Some(UNSTATED_EVIDENCE_AGE)));
     }
 }

@@ -90,6 +90,28 @@ impl Core {
             && (now < self.current_until || (self.get_claimed_term().is_some() && has_quorum()))
     }
 
+    /// Returns when the last messages arrived which show that no later entry than the commit index
+    /// had been committed when they were sent.
+    pub fn find_evidence_time(&self, now: Time) -> Option<Time> {
+        let has_quorum = |deadline: &Time| {
+            self.peers.has_quorum_with(|peer| peer.standby.follows_until >= *deadline)
+        };
+        let deadline = if self.get_claimed_term().is_some() {
+            let deadlines = self.peers.iter().map(|peer| peer.standby.follows_until);
+            deadlines.chain([now + self.env.evidence_lifetime]).filter(has_quorum).max()?
+        } else {
+            // A leader with one follower of five voters may be deposed, and one without a committed
+            // entry of its term may not know its predecessor's commit index.
+            let leader = self.raft.get_leader()?;
+            let commit_term = self.raft.get_log().get_term(self.raft.get_commit_index());
+            (self.peers.has_quorum_with(|peer| peer.node == leader)
+                && commit_term == Some(self.raft.get_term()))
+            .then_some(self.current_until)?
+        };
+        let lifetime_ns = self.env.evidence_lifetime.as_nanos() as u64;
+        self.is_current(now).then(|| Time(deadline.0.saturating_sub(lifetime_ns)))
+    }
+
     pub fn is_settled(&self) -> bool {
         self.peers.has_target_configuration() && self.has_committed_change()
     }

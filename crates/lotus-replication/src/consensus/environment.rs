@@ -17,7 +17,7 @@ pub(super) struct Environment {
     /// Random, and constant for one replica process.
     pub term_offset: u16,
     pub cluster_evidence: ClusterEvidence,
-    evidence_lifetime: Duration,
+    pub evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
 }

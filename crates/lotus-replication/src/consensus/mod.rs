@@ -568,6 +568,10 @@ impl Consensus {
         self.core.is_current(now)
     }
 
+    pub fn find_evidence_time(&self, now: Time) -> Option<Time> {
+        self.core.find_evidence_time(now)
+    }
+
     pub fn get_retiring_nodes(&self) -> NodeSet {
         self.core.peers.get_retiring_nodes()
     }

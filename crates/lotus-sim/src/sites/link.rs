@@ -54,7 +54,7 @@ pub(super) fn list_nodes(site: &Simulation) -> Vec<PeerNode> {
 }
 
 /// Runs `call` on shard 0 or on that of `partition`, unless the node is stopped or paused.
-pub(super) fn call_node<R>(
+pub(crate) fn call_node<R>(
     site: &mut Simulation,
     (host, partition): (HostIndex, Option<PartitionId>),
     call: impl FnOnce(&Node) -> R,

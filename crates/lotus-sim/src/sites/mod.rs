@@ -10,7 +10,8 @@ use crate::fault_generator::FaultGenerator;
 use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use link::{Link, call_node, list_nodes};
+pub(crate) use link::call_node;
+use link::{Link, list_nodes};
 use lotus_journal::{GroupId, MemoryFileSystem, continue_store, create_store, read_store};
 use lotus_node::{Node, PeerSite, SiteChange, SiteRecord, SiteRole};
 use lotus_partition::journal_copy::CopyName;
@@ -318,9 +319,23 @@ impl Sites {
         self.wait_for_partitions(successor, |it| it.site.epoch > epoch && !it.site.is_following)
     }
 
+    /// Lets each node of site `index` trade without the other site's answer, as an operator does.
+    pub fn resume_site(&mut self, index: usize) -> Verdict {
+        self.wait_until(|sites| {
+            let epoch = sites.read_site(index).0.ok_or("there is no record")?.epoch;
+            let resume = |node: &Node| node.prepare_site_change(SiteChange::Resume { epoch });
+            (0..sites.sites[index].nodes.len()).try_for_each(|host| {
+                call_node(&mut sites.sites[index], (host, None), resume).transpose().map(drop)
+            })
+        })
+    }
+
     /// Checks the clients' records against their site's journals. The other site's faults count too.
     pub fn check_clients(&mut self) -> Verdict {
         self.end_faults()?;
+        if self.link_repair_time == u64::MAX {
+            self.resume_site(self.client_site)?;
+        }
         let [first, second] = &mut self.sites;
         let (site, other) = if self.client_site == 0 { (first, second) } else { (second, first) };
         site.has_poisoned_commands |= other.has_poisoned_commands;

@@ -66,6 +66,20 @@ pub(super) fn force_recovery(
     Ok(wait_for_generation(simulation))
 }
 
+/// Like [`force_recovery`], but also overrides the other replicas, as `lotus admin force-recovery` does.
+/// A survivor that still waits serves no entry that has left its memory.
+pub(super) fn force_every_replica(
+    simulation: &mut Simulation,
+    nodes: [usize; 2],
+    fault: &Fault,
+) -> Result<Vec<String>, Vec<String>> {
+    start_recovery(simulation, nodes, fault)?;
+    for node in (0..3).filter(|&node| node != nodes[0]) {
+        force_partition(simulation, node);
+    }
+    Ok(wait_for_generation(simulation))
+}
+
 /// Returns the clients' events.
 fn wait_for_generation(simulation: &mut Simulation) -> Vec<String> {
     let (end_time, mut events) = (simulation.now + 3 * SECOND, Vec::new());

@@ -38,6 +38,7 @@ mod scale;
 mod scenarios;
 mod seeds;
 mod shards;
+mod site_promotions;
 mod sites;
 mod stale_feed;
 mod stalls;

@@ -1,6 +1,6 @@
 //! A venue with a standby site. The random seeds cover switchovers and promotions under faults.
 
-use super::generations::{force_recovery, set_phase};
+use super::generations::{force_every_replica, set_phase};
 use super::logins::{BASE_EPOCH, Connection};
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
 use crate::fault::{Fault, list_two_way_links};
@@ -16,7 +16,7 @@ use lotus_types::{
     SessionId, SiteToken, TradingPhase,
 };
 
-fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
+pub(super) fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
     for seed in 0..2 {
         let violations = run_script(seed, &adjust_plan, |simulation, _| {
             simulation.set_trading(true);
@@ -32,7 +32,7 @@ fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Ver
     }
 }
 
-fn get_role(sites: &mut Sites, index: usize) -> Option<SiteRole> {
+pub(super) fn get_role(sites: &mut Sites, index: usize) -> Option<SiteRole> {
     sites.read_site(index).0.map(|record| record.role)
 }
 
@@ -84,9 +84,9 @@ fn serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promoti
             sites.wait_for_partitions(1, |status| !status.site.is_following)?;
 
             sites.sites[0].end_fault(&kill);
-            for step in 0..300 {
+            for step in 0..800 {
                 // A leader would run an overdue uncross while the other site's answer is late.
-                sites.set_link_cut(step < 120);
+                sites.set_link_cut(step < 600);
                 sites.run_for(10 * MILLISECOND)?;
                 assert_eq!(sites.read_site(0).2, 0, "step {step}");
                 assert!(!sites.sites[0].members.iter().any(|member| member.is_logged_in()));
@@ -334,7 +334,7 @@ fn exports_the_entries_with_which_a_forced_recovery_has_replaced_copied_ones() {
             sites.wait_until_synchronized(1)?;
             sites.set_link_cut(true);
             sites.sites[0].members.clear();
-            force_recovery(&mut sites.sites[0], [leader, (leader + 1) % 3], &kill)?;
+            force_every_replica(&mut sites.sites[0], [leader, (leader + 1) % 3], &kill)?;
             set_phase(&mut sites.sites[0], TradingPhase::Continuous)?;
             sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
             sites.wait_for_partitions(1, |status| !status.site.is_following)?;
@@ -446,6 +446,7 @@ fn stops_following_if_the_same_entries_give_other_output() {
                     digest: Some(0),
                     is_current: true,
                     reference_version: 0,
+                    evidence_age: None,
                 });
                 Some(node.handle_entries(request, &mut batch))
             };

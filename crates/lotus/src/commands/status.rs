@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use lotus_admin::{
     ClusterStatus, MissingRestriction, NodeReport, PartitionSummary, load_cluster_config,
 };
-use lotus_node::{NodeStatus, SiteRole};
+use lotus_node::NodeStatus;
 use lotus_transport::NodeState;
 use lotus_types::RestrictionScope;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,12 +54,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .iter()
                     .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
             }
-            if let Some(role) = status.find_site_role().filter(|&role| role != SiteRole::Primary) {
-                writeln!(
-                    output,
-                    "This site does not trade. It is {}.",
-                    super::standby::describe_role(role)
-                )?;
+            if let Some(role) = super::standby::describe_idle_site(&status) {
+                writeln!(output, "This site does not trade. It is {role}.")?;
             } else if !status.iterate_answers().any(|(_, node)| can_accept_logins(node)) {
                 writeln!(output, "No gateway accepts logins, among the nodes that answer.")?;
             }
@@ -78,6 +74,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 writeln!(output, "A rotation is unfinished. {text}")?;
             }
             write_waits(&mut output, status.partitions.iter())?;
+            let following = super::standby::describe_following_partitions(&status);
+            following.iter().try_for_each(|text| writeln!(output, "{text}"))?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             let directory = arguments.directory.display();
             let stopped_groups = status.iterate_groups().filter(|group| group.leader.is_none());

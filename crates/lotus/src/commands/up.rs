@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use lotus_access::{ListingRecord, ReferenceRecord};
 use lotus_admin::{Interrupt, LocalCluster, NodeAdministration, ReferenceFiles};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
-use lotus_node::SiteRole;
 use serde_json::json;
 use std::io::Write;
 use std::path::PathBuf;
@@ -53,7 +52,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.detach {
         cluster.detach()?;
     }
-    let role = status.find_site_role().filter(|&role| role != SiteRole::Primary);
+    let role = super::standby::describe_idle_site(&status);
     if is_restart {
         let mut nodes = NodeAdministration { config: cluster.get_config().clone(), status };
         let error = nodes.store_missing_removals().err();
@@ -138,13 +137,9 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
     Ok(())
 }
 
-fn print_usage(
-    config: &ClusterConfig,
-    arguments: &Arguments,
-    role: Option<SiteRole>,
-) -> Result<()> {
+fn print_usage(config: &ClusterConfig, arguments: &Arguments, role: Option<&str>) -> Result<()> {
     let directory = arguments.directory.display();
-    if let Some(role) = role.map(super::standby::describe_role) {
+    if let Some(role) = role {
         print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
         writeln!(open_text_output(), "The site in {directory} is running. It is {role}.")?;
         return Ok(writeln!(open_text_output(), "  lotus standby status --dir {directory}")?);

@@ -9,7 +9,7 @@ use lotus_access::{
 use lotus_admin::{
     Directory, ReferenceFiles, UnconfirmedCommand, check_firm_unused, check_login_firms,
     commit_changes_since, fetch_reference_version, has_traded, is_new_firm, read_reference_records,
-    wait_for_reference_version,
+    wait_for_reference_version, wait_for_standby_copy,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -350,13 +350,12 @@ fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Re
         write_secret(secret_file, &secret)?;
         (version, secret)
     };
-    let change = ReferenceChange::SetSecret(session, Some(SecretHashes::compute(&secret)));
-    let (version, records) =
-        commit_changes_since(&config, base_version, &[change], target.timeout)?;
+    let changes = [ReferenceChange::SetSecret(session, Some(SecretHashes::compute(&secret)))];
+    let (version, records) = commit_changes_since(&config, base_version, &changes, target.timeout)?;
     warn_of_stale_files(ReferenceFiles::store_records(&config, &records, Some((session, secret))));
     drop(lock);
     let notice = "This completed an earlier, unconfirmed command; --secret-file keeps that secret.";
-    report_change(target, &config, (version, &[]), is_resumed.then(|| notice.to_owned()))?;
+    report_change(target, &config, (version, &changes), is_resumed.then(|| notice.to_owned()))?;
     command.confirm_command()
 }
 
@@ -424,6 +423,23 @@ pub(super) fn warn_of_stale_files(update_result: Result<()>) {
     }
 }
 
+/// Returns whether a secret can open less after `change`.
+fn may_withdraw_access(change: &ReferenceChange) -> bool {
+    use ReferenceChange::*;
+    match change {
+        SetSecret(..) | SetRoles(..) | Import(ReferenceRecord::Login(..)) => true,
+        &SetFirmRevoked(_, is_revoked) => is_revoked,
+        Import(record) => matches!(record, ReferenceRecord::Firm(_, firm) if firm.is_revoked),
+        ListInstrument(_)
+        | DelistInstrument(_)
+        | AddFirm(..)
+        | SetFirmLimits(..)
+        | AddLogin(..)
+        | KeepLogin(_)
+        | ReplaceSettings { .. } => false,
+    }
+}
+
 /// Waits until the committed `version`, which has `changes`, is in effect, and prints that.
 pub(super) fn report_change(
     target: &Target,
@@ -435,6 +451,12 @@ pub(super) fn report_change(
     // A partition can have had no leader during the check before the commit.
     check_login_firms(config, changes, target.timeout)
         .context("the change is committed, but a login may be refused")?;
+    if changes.iter().any(may_withdraw_access) {
+        wait_for_standby_copy(config, version, target.timeout).context(
+            "the change is in effect on this site, but is not confirmed on the standby site, whose \
+             promotion would undo it; repeat this command once that site follows, or after a promotion",
+        )?;
+    }
     if !nodes.is_empty() {
         eprintln!(
             "warning: nodes {nodes:?} did not answer or are cut off; they learn the change from \

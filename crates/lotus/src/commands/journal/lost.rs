@@ -2,15 +2,18 @@
 
 use super::export::{Kind, write_request, write_trade};
 use anyhow::Result;
-use lotus_admin::{SiteView, open_journals};
+use lotus_admin::{SiteView, open_journals, replay_losses};
 use lotus_config::{ClusterConfig, WriteMode, write_file};
 use lotus_types::{FeedEvent, JournalRecord};
 use std::collections::HashSet;
 use std::io::Write;
 use std::path::Path;
 
-/// The requests, the trades and the breaks of trades.
-pub const LOST_FILES: [&str; 3] = ["lost-requests.csv", "lost-trades.csv", "lost-breaks.csv"];
+/// The requests, the trades and the breaks of trades, and then [`LOST_GAPS_FILE`].
+pub const LOST_FILES: [&str; 4] =
+    ["lost-requests.csv", "lost-trades.csv", "lost-breaks.csv", LOST_GAPS_FILE];
+/// The entries that may be lost, and that no journal has any more. It exists only if there are any.
+pub const LOST_GAPS_FILE: &str = "lost-gaps.csv";
 
 /// Writes [`LOST_FILES`] into `directory`, from the journals of the stopped site `config`.
 pub fn write_lost_files(
@@ -21,11 +24,12 @@ pub fn write_lost_files(
     let opened = open_journals(config)?;
     let headers = [Kind::Requests.get_header(), Kind::Trades.get_header(), "symbol,sequence"];
     let mut files = headers.map(|header| format!("{header}\n").into_bytes());
+    let mut gap_rows = String::new();
     for (&partition, status) in &primary.partitions {
         let Some(promotion) = status.site.find_promotion(config.cluster_id) else { continue };
         let ([requests, trades, breaks], no_trades) = (&mut files, HashSet::new());
         let (mut written, mut maker) = (Ok(()), None);
-        opened.journals.replay_lost_entries(partition, promotion, |record| {
+        let gaps = replay_losses(config, &opened, (partition, promotion), |record| {
             let result = match record {
                 JournalRecord::Request(applied) if !applied.request.symbol.is_reserved() => {
                     write_request(requests, &applied)
@@ -45,6 +49,15 @@ pub fn write_lost_files(
             }
         })?;
         written?;
+        gap_rows
+            .extend(gaps.iter().map(|gap| format!("{partition},{},{}\n", gap.start(), gap.end())));
+    }
+    let gaps_path = directory.join(LOST_GAPS_FILE);
+    if !gap_rows.is_empty() {
+        let contents = format!("partition,first_index,last_index\n{gap_rows}");
+        write_file(&gaps_path, contents.as_bytes(), WriteMode::Replace)?;
+    } else if gaps_path.exists() {
+        std::fs::remove_file(gaps_path)?;
     }
     for (name, contents) in LOST_FILES.iter().zip(&files) {
         write_file(&directory.join(name), contents, WriteMode::Replace)?;

@@ -5,7 +5,7 @@ pub(super) mod export;
 mod lost;
 mod trace;
 
-pub(super) use lost::{LOST_FILES, write_lost_files};
+pub(super) use lost::{LOST_FILES, LOST_GAPS_FILE, write_lost_files};
 
 use crate::output::{print_result, run_with_progress, start_progress};
 use anyhow::{Result, ensure};

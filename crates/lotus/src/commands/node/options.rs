@@ -36,7 +36,12 @@ pub fn create_node_options(
     let (settings, node) = (&config.settings, &config.nodes[usize::from(node_id)]);
     let loader_config = config.clone();
     settings.describe_removed_settings().iter().for_each(|message| tracing::warn!("{message}"));
+    let admin_secret = &config.admin_secret;
     Ok(NodeOptions {
+        // The other site may be down during a rotation, and then knows only the previous one.
+        site_secrets: Vec::from_iter(
+            admin_secret.previous.into_iter().chain(admin_secret.iterate_accepted()),
+        ),
         thread_count,
         cluster: ClusterOptions {
             node: NodeId(node_id),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use lotus_admin::{
     LocalCluster, SiteView, StandbyOptions, create_standby_site, load_cluster_config,
 };
-use lotus_config::{ClusterConfig, get_node_file};
+use lotus_config::{ClusterConfig, Founding, get_node_file};
 use serde_json::json;
 use std::io::Write;
 use std::net::IpAddr;
@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = StandbyOptions {
         directory,
         backup_directory: arguments.backup_directory.as_deref(),
-        addresses: resolve_hosts(&arguments.hosts, arguments.base_port)?,
+        nodes: Founding::new(&resolve_hosts(&arguments.hosts, arguments.base_port)?).nodes,
         host_names: names.map(|name| name.parse::<IpAddr>().is_err().then_some(name)).collect(),
         settings,
     };
@@ -82,6 +82,9 @@ pub fn print_start_commands(config: &ClusterConfig, directory: &Path) -> Result<
         output,
         "Created {name}. Copy it to each machine, in place of any old data, and run:"
     )?;
+    if let Some(path) = config.settings.archive_directory.as_ref().filter(|it| it.is_relative()) {
+        writeln!(output, "  (keep what each machine has in {})", directory.join(path).display())?;
+    }
     for node in &config.nodes {
         let (host, node_file) = (node.peer_address.ip(), get_node_file(directory, node.id));
         writeln!(output, "  on {host}: lotus node --config {}", node_file.display())?;

@@ -1,16 +1,18 @@
 //! `lotus standby`.
 
+mod archive;
 mod create;
 mod rejoin;
 mod status;
 
-pub(super) use status::describe_role;
+pub(super) use status::{describe_following_partitions, describe_idle_site};
 
 use super::UsageError;
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_admin::{
-    PromotionOptions, load_cluster_config, promote_site, remove_standby_site, switch_over,
+    PromotionOptions, PromotionResult, load_cluster_config, promote_site, remove_standby_site,
+    resume_site, switch_over,
 };
 use lotus_types::Timestamp;
 use serde_json::json;
@@ -48,6 +50,14 @@ enum Command {
         #[arg(long)]
         accept_divergence: bool,
     },
+    /// Let the primary site in --dir trade after a start without an answer from the other site
+    Resume {
+        #[command(flatten)]
+        change: ChangeArguments,
+        /// Confirm that the other site has not been promoted. If it has, both sites trade
+        #[arg(long)]
+        other_was_not_promoted: bool,
+    },
     /// Export what the site in --dir has lost, discard its data, and make it a standby site again
     Rejoin(rejoin::Arguments),
     /// Make the primary site in --dir the venue's only site. The other site need not run
@@ -78,6 +88,12 @@ pub fn run(Arguments { command }: Arguments) -> Result<()> {
                 PromotionOptions { supersedes: supersede, accepts_divergence: accept_divergence },
             )
         }
+        Command::Resume { change, other_was_not_promoted } => {
+            let cause = "if the other site was promoted, this one would fill its orders again. Check \
+                         that it was not, and add --other-was-not-promoted";
+            ensure!(other_was_not_promoted, UsageError(cause.to_owned()));
+            run_resumption(change)
+        }
         Command::Remove(arguments) => run_removal(arguments),
         Command::Rejoin(arguments) => rejoin::run(arguments),
     }
@@ -95,6 +111,13 @@ fn run_switchover(ChangeArguments { directory, timeout }: ChangeArguments) -> Re
     )?)
 }
 
+fn run_resumption(ChangeArguments { directory, timeout }: ChangeArguments) -> Result<()> {
+    let has_changed = resume_site(&load_cluster_config(&directory)?, timeout)?;
+    print_json(json!({ "has_changed": has_changed }))?;
+    let adverb = if has_changed { "now" } else { "already" };
+    Ok(writeln!(open_text_output(), "The site in {} {adverb} trades.", directory.display())?)
+}
+
 fn run_removal(ChangeArguments { directory, timeout }: ChangeArguments) -> Result<()> {
     let has_changed = remove_standby_site(&load_cluster_config(&directory)?, timeout)?;
     print_json(json!({ "has_changed": has_changed }))?;
@@ -110,29 +133,34 @@ fn run_promotion(
     options: PromotionOptions,
 ) -> Result<()> {
     let config = load_cluster_config(&directory)?;
-    let (site, lag_time) =
+    let PromotionResult { site, has_changed, is_promoted, complete_times } =
         run_with_progress("Promoting", || promote_site(&config, options, timeout))?;
     let (mut output, directory) = (open_text_output(), directory.display());
     let convert_time = |time: Timestamp| UNIX_EPOCH + Duration::from_nanos(time.0);
     let format_time = |time| humantime::format_rfc3339_micros(time).to_string();
-    let rows = Vec::from_iter(site.partitions.iter().filter_map(|(id, status)| {
+    let statuses = site.partitions.iter().filter(|_| is_promoted);
+    let rows = Vec::from_iter(statuses.filter_map(|(&id, status)| {
         let last_time = format_time(convert_time(status.site.synchronized_time));
-        Some((id.0, last_time, status.site.get_current_promotion()?))
+        Some((id, last_time, status.site.get_current_promotion()?))
     }));
     let has_diverged = rows.iter().any(|(.., promotion)| promotion.has_diverged);
+    let times = rows.iter().map(|(id, _, promotion)| {
+        let log_time = convert_time(promotion.synchronized_time?);
+        Some(complete_times.get(id).copied().unwrap_or(log_time))
+    });
     // `None` is the minimum.
-    let complete_time = rows.iter().map(|(.., promotion)| promotion.synchronized_time).min();
-    let complete_time = complete_time.flatten().filter(|_| !has_diverged).map(convert_time);
-    let complete_time = complete_time.map(|time| format_time(lag_time.unwrap_or(time).max(time)));
+    let complete_time = times.min().flatten().filter(|_| !has_diverged).map(format_time);
     let partitions = Vec::from_iter(rows.iter().map(|(id, time, promotion)| {
         json!({
-            "partition": id,
+            "partition": id.0,
             "last_time": time,
             "last_feed_number": promotion.feed_number,
             "has_diverged": promotion.has_diverged,
         })
     }));
-    print_json(json!({ "complete_until": complete_time, "partitions": partitions }))?;
+    print_json(
+        json!({ "has_changed": has_changed, "complete_until": complete_time, "partitions": partitions }),
+    )?;
     if rows.is_empty() {
         return Ok(writeln!(
             output,
@@ -142,7 +170,7 @@ fn run_promotion(
     writeln!(output, "partition  last surviving entry         last feed number")?;
     for (id, time, promotion) in rows {
         let remark = if promotion.has_diverged { "  diverged" } else { "" };
-        writeln!(output, "{id:>9}  {time}  {:>16}{remark}", promotion.feed_number)?;
+        writeln!(output, "{:>9}  {time}  {:>16}{remark}", id.0, promotion.feed_number)?;
     }
     writeln!(output, "The site in {directory} is the primary.")?;
     let losses = match complete_time {
@@ -153,6 +181,9 @@ fn run_promotion(
         None => "It lacks everything that the other site acknowledged after that site's promotion.",
     };
     writeln!(output, "{losses}")?;
-    writeln!(output, "The market stays closed until `lotus admin phase` opens it.")?;
-    Ok(())
+    let state = match has_changed {
+        true => "The market stays closed until `lotus admin phase` opens it.",
+        false => "That promotion had already completed, and nothing was changed.",
+    };
+    Ok(writeln!(output, "{state}")?)
 }

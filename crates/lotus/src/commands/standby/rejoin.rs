@@ -1,17 +1,21 @@
 //! `lotus standby rejoin`.
 //!
 //! The old directory is renamed to `DIR.rejoining` while its successor is written, so a repetition
-//! continues an interrupted run. Nothing is deleted.
+//! continues an interrupted run. Nothing is deleted, and an archive keeps its path.
 
+use super::archive::move_archive;
 use super::create::{create_site, print_start_commands};
 use crate::arguments::START_TIMEOUT;
-use crate::commands::journal::{LOST_FILES, write_lost_files};
+use crate::commands::journal::{LOST_FILES, LOST_GAPS_FILE, write_lost_files};
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Context, Result, ensure};
 use lotus_admin::{
-    LocalCluster, SiteView, StandbyOptions, find_other_directory, load_cluster_config,
+    Directory, LocalCluster, SiteView, StandbyOptions, find_other_directory, load_cluster_config,
+    read_first_site_record,
 };
-use lotus_config::{ClusterConfig, NodeAddresses, NodeConfig, Transaction};
+use lotus_config::{
+    ClusterConfig, NodeConfig, Transaction, check_replica_count, get_node_directory,
+};
 use lotus_journal::ClusterId;
 use lotus_ledger::Promotion;
 use lotus_node::SiteRole;
@@ -33,14 +37,31 @@ pub struct Arguments {
     backup_directory: Option<PathBuf>,
 }
 
-fn list_addresses(node: &NodeConfig) -> Result<NodeAddresses> {
-    let addresses = Vec::from_iter(node.list_addresses().into_iter().map(|(_, address)| address));
-    addresses.try_into().ok().with_context(|| {
-        format!(
-            "node {} lacks a fix_address or an itch_address; use `lotus standby create`",
-            node.id
-        )
-    })
+/// Returns the members of `old` with ids from 0 and new data directories. They are the same machines,
+/// so they keep their addresses, zones and roles.
+fn renumber_members(old: &ClusterConfig) -> Vec<NodeConfig> {
+    let renumber_node = |(id, node): (u16, &NodeConfig)| NodeConfig {
+        id,
+        data_directory: get_node_directory(Path::new(""), id).join("data"),
+        joined: false,
+        ..node.clone()
+    };
+    (0..).zip(old.iterate_members()).map(renumber_node).collect()
+}
+
+/// Returns whether `old` is a site of the venue of `primary`. A rotation changes the admin secret, but
+/// every site of a venue has had the same token key.
+fn is_same_venue(old: &ClusterConfig, primary: &ClusterConfig, site: &SiteView) -> Result<bool> {
+    let first_record = read_first_site_record(old)?;
+    let is_named = site.record.as_ref().is_some_and(|record| {
+        record.peer.id == old.cluster_id
+            || first_record.is_some_and(|first| first.token_key == record.token_key)
+    });
+    let is_founder =
+        read_first_site_record(primary)?.is_some_and(|it| it.peer.id == old.cluster_id);
+    let shares_secret = (old.admin_secret.iterate_accepted())
+        .any(|secret| primary.admin_secret.iterate_accepted().any(|other| other == secret));
+    Ok(is_named || is_founder || shares_secret || !list_promotions(old, site).is_empty())
 }
 
 /// Returns the promotions at which the partitions of `primary` left the history of `old`.
@@ -50,12 +71,15 @@ fn list_promotions<'a>(old: &ClusterConfig, primary: &'a SiteView) -> Vec<&'a Pr
 }
 
 /// Says how complete the export is.
-fn describe_old_data(promotions: &[&Promotion]) -> &'static str {
+fn describe_old_data(promotions: &[&Promotion], has_gaps: bool) -> &'static str {
     if promotions.is_empty() {
         "Nothing was exported from it, because the primary was not promoted over this site. Keep it \
          if this site may have requests that the primary lacks; `lotus journal export` reads it."
     } else if promotions.iter().any(|promotion| promotion.has_diverged) {
         "Keep it: the sites had diverged before the promotion, so the files lack the earlier differences."
+    } else if has_gaps {
+        "Keep it. The files are incomplete: retention has removed the entries in lost-gaps.csv, and \
+         the archive on this machine lacks them."
     } else {
         "The files have all its lost requests and trades, so you can delete it."
     }
@@ -67,7 +91,7 @@ fn export_losses(directory: &Path, old: &ClusterConfig, primary: &SiteView) -> R
         LocalCluster::open(directory)?.stop()?;
     }
     ensure!(
-        SiteView::fetch(old).is_err(),
+        !SiteView::is_running(&SiteView::fetch(old)),
         "the site in {} runs; stop its nodes",
         directory.display()
     );
@@ -92,10 +116,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let site = SiteView::fetch(&primary).context("the other site must be running")?;
     site.check_trading().context("the other site must be trading, and nothing was changed")?;
     ensure!(site.id != old.cluster_id, "--from and --dir are the same site");
-    ensure!(
-        old.admin_secret.current == primary.admin_secret.current,
-        "--from is a site of another venue"
-    );
+    ensure!(is_same_venue(&old, &primary, &site)?, "--from is a site of another venue");
     let mut output = open_text_output();
     if !is_interrupted && check_following(&old, &site)? {
         print_json(json!({ "has_changed": false }))?;
@@ -105,7 +126,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             directory.display()
         )?);
     }
-    let addresses = old.iterate_members().map(list_addresses).collect::<Result<_>>()?;
+    let nodes = renumber_members(&old);
+    let settings = Directory::fetch_summary(&primary, None)?.resolve_settings(&primary.settings)?;
+    check_replica_count(settings.replicas, &nodes).map_err(anyhow::Error::msg).context(
+        "nothing was changed, because this site is too small for the venue's setting replicas",
+    )?;
     if !is_interrupted {
         export_losses(&directory, &old, &site)?;
         for node in &old.nodes {
@@ -114,13 +139,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fs::rename(&directory, &old_directory)
             .with_context(|| format!("cannot rename {}", directory.display()))?;
     }
+    move_archive(&old.settings, &old_directory, &directory).context(
+        "cannot move the archive, which the other site may read; move it back to its path under \
+         --dir, and repeat this command",
+    )?;
     // A transaction first undoes a killed creation.
     if !Transaction::run(&directory, |_| anyhow::Ok(LocalCluster::exists(&directory)))? {
         let old = load_cluster_config(&old_directory)?;
         let options = StandbyOptions {
             directory: &directory,
             backup_directory: arguments.backup_directory.as_deref(),
-            addresses,
+            nodes,
             host_names: old.iterate_members().map(|node| old.find_host_name(node.id)).collect(),
             settings: old.settings,
         };
@@ -138,7 +167,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         directory.with_added_extension(format!("superseded-{}", ClusterId(old.cluster_id)));
     fs::rename(&old_directory, &kept_directory)?;
     let promotions = list_promotions(&old, &site);
-    let advice = describe_old_data(&promotions);
+    let advice = describe_old_data(&promotions, directory.join(LOST_GAPS_FILE).exists());
     writeln!(output, "The old data is in {}. {advice}", kept_directory.display())?;
     print_json(
         json!({ "has_changed": true, "has_exported": !promotions.is_empty(), "files": files, "old_directory": kept_directory }),

@@ -2,7 +2,7 @@
 
 use crate::output::{open_text_output, print_json};
 use anyhow::{Context, Result};
-use lotus_admin::{SiteView, load_cluster_config};
+use lotus_admin::{ClusterStatus, SiteView, load_cluster_config};
 use lotus_node::SiteRole;
 use serde_json::json;
 use std::io::Write;
@@ -15,7 +15,33 @@ pub struct Arguments {
     directory: PathBuf,
 }
 
-pub fn describe_role(role: SiteRole) -> &'static str {
+const WAITING_ROLE: &str = "the primary, but has started without an answer from the other site, which \
+    may have been promoted. Start that site, or run `lotus standby resume` if it was not promoted";
+
+const STOPPED_SWITCHOVER_REMEDY: &str = "One site needs `lotus standby promote --accept-divergence`. \
+    Stop this site and promote the other one, to keep the entries that only that one has.";
+
+/// Says what the partitions of a primary site wait for that still follow the other site.
+pub fn describe_following_partitions(status: &ClusterStatus) -> Option<String> {
+    let following = status.partitions.iter().filter(|partition| partition.is_mirroring);
+    let ids = Vec::from_iter(following.map(|partition| partition.id.0));
+    (!ids.is_empty() && status.find_site_role() == Some(SiteRole::Primary)).then(|| {
+        format!(
+            "Partitions {ids:?} wait for the end of a switchover. It cannot complete after a forced \
+             recovery, and `lotus standby status` then says which site to promote."
+        )
+    })
+}
+
+/// Completes "It is" for a site whose role keeps it from trading.
+pub fn describe_idle_site(status: &ClusterStatus) -> Option<&'static str> {
+    match status.find_site_role()? {
+        SiteRole::Primary => status.is_waiting_for_site().then_some(WAITING_ROLE),
+        role => Some(describe_role(role)),
+    }
+}
+
+fn describe_role(role: SiteRole) -> &'static str {
     match role {
         SiteRole::Primary => "the primary",
         SiteRole::Standby => "the standby",
@@ -37,12 +63,14 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
         "role": record.role,
         "epoch": record.epoch,
         "is_trading": site.check_trading().is_ok(),
+        "is_waiting": site.is_waiting,
         "other_role": other_role,
         "lag_ms": lag_ms.as_ref().ok(),
         "lag_error": lag_error,
     }))?;
     let (mut output, directory) = (open_text_output(), directory.display());
-    writeln!(output, "The site in {directory} is {}.", describe_role(record.role))?;
+    let role = if site.is_waiting { WAITING_ROLE } else { describe_role(record.role) };
+    writeln!(output, "The site in {directory} is {role}.")?;
     match (other_role, &other) {
         (Some(role), _) => writeln!(output, "The other site is {}.", describe_role(role))?,
         (None, Ok(_)) => writeln!(output, "The other site is starting.")?,
@@ -52,7 +80,9 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
         Ok(lag_ms) => writeln!(output, "The standby site is at most {lag_ms} ms behind.")?,
         Err(error) => writeln!(output, "The lag is unknown: {error:#}.")?,
     }
-    if standby.is_some_and(|standby| standby.check_errors().is_err()) {
+    if let Some(error) = site.check_errors().err().filter(|_| record.role == SiteRole::Primary) {
+        writeln!(output, "This site cannot take over: {error:#}. {STOPPED_SWITCHOVER_REMEDY}")?;
+    } else if standby.is_some_and(|standby| standby.check_errors().is_err()) {
         writeln!(output, "`lotus standby rejoin` copies the primary site again.")?;
     }
     Ok(())

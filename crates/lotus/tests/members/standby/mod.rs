@@ -1,5 +1,9 @@
 //! Two sites over TLS, with clients that know only the first.
 
+mod claims;
+mod rejoin;
+mod secrets;
+
 use crate::common::{LOTUS, Workspace, format_output};
 use crate::venue::*;
 use lotus_admin::{LocalCluster, SiteView, load_cluster_config};
@@ -17,15 +21,49 @@ struct Sites(Workspace, Credentials);
 impl Sites {
     /// Starts the primary site `east` with a resting sell order, and its standby site `west`.
     fn start(partition_count: u16) -> Self {
+        let sites = Self::start_primary(&format!("--partitions {partition_count}"));
+        sites.start_standby();
+        sites
+    }
+
+    /// Starts only `east`, with these further `options` of `lotus up`.
+    fn start_primary(options: &str) -> Self {
         let workspace = Workspace::new();
         let run = |arguments: &str| workspace.run_command(arguments);
-        run(&format!("up --dir east --detach --partitions {partition_count} {SETTINGS}"));
+        run(&format!("up --dir east --detach {options} {SETTINGS}"));
         run(&format!("order --dir east --session 1 new sell AAPL 20000 100 {RETRIES}"));
         let config = load_cluster_config(&workspace.get_path("east")).unwrap();
         let login = config.load_reference_data().unwrap().logins.remove(2);
-        run("standby create --dir west --from east");
-        run("up --dir west --detach");
         Self(workspace, Credentials { session: login.session, secret: login.secret })
+    }
+
+    fn start_standby(&self) {
+        self.0.run_command("standby create --dir west --from east");
+        self.0.run_command("up --dir west --detach");
+    }
+
+    /// Promotes the running site `name`, and opens its market.
+    fn promote_site(&self, name: &str) {
+        self.0.run_command(&format!("standby promote --dir {name} --primary-is-stopped"));
+        self.0.run_command(&format!("admin phase continuous --dir {name}"));
+    }
+
+    /// Replaces `old` by `new` in the cluster file of the stopped site `name`.
+    fn edit_cluster_file(&self, name: &str, old: &str, new: &str) {
+        let path = self.0.get_path(name).join("cluster.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        assert!(text.contains(old), "{text}");
+        std::fs::write(path, text.replace(old, new)).unwrap();
+    }
+
+    /// Gives the stopped site `name` the files of a rotation of its admin secret.
+    fn rotate_admin_secret(&self, name: &str, retires: bool) {
+        let load_secret = || load_cluster_config(&self.0.get_path(name)).unwrap().admin_secret;
+        load_secret().add_next(None).unwrap();
+        load_secret().switch_to_next().unwrap();
+        if retires {
+            load_secret().retire_previous().unwrap();
+        }
     }
 
     fn kill_site(&self, name: &str) {
@@ -193,8 +231,9 @@ fn keeps_the_last_of_several_promotions_and_exports_everything_that_the_other_si
     let (second_lost_trade, position) = sites.buy_share("east", 2);
     sites.kill_site("east");
 
-    // Only the client can tell this site of the other's promotion.
+    // The operator is wrong, and only the client can tell this site of the other's promotion.
     run("up --dir west --detach");
+    run("standby resume --dir west --other-was-not-promoted");
     let options = sites.create_options("west");
     retry_until_ok(|| {
         let (position, timeout) = (Some(position.clone()), std::time::Duration::from_millis(200));

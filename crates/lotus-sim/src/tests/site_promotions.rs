@@ -1,0 +1,162 @@
+//! What a site knows before it trades, and what a standby site claims before a promotion.
+
+use super::generations::force_every_replica;
+use super::scenarios::{PARTITION, REPLICAS, create_kill};
+use super::sites::{get_role, run_sites};
+use crate::fault::{Fault, list_two_way_links};
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::Verdict;
+use crate::sites::{Sites, call_node};
+use lotus_node::{Node, RecordRequest, SiteChange, SiteRole};
+
+fn restart_nodes(sites: &mut Sites, index: usize, hosts: &[usize]) -> Verdict {
+    let kill = create_kill(hosts);
+    sites.sites[index].start_fault(&kill);
+    // The link then drops the answers to the old processes.
+    sites.run_for(5 * MILLISECOND)?;
+    sites.sites[index].end_fault(&kill);
+    Ok(())
+}
+
+fn wait_until_trading(sites: &mut Sites) -> Verdict {
+    sites.wait_until(|sites| (sites.read_site(0).2 == 1).then_some(()).ok_or("no trading".into()))
+}
+
+fn is_waiting(sites: &mut Sites, host: usize) -> Option<bool> {
+    call_node(&mut sites.sites[0], (host, None), |node| node.get_site_status().is_waiting)
+}
+
+#[test]
+fn trades_after_a_restart_without_the_other_site_only_once_an_operator_resumes_it() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            restart_nodes(sites, 0, &Vec::from_iter(0..sites.sites[0].nodes.len()))?;
+            sites.run_for(6 * SECOND)?;
+            assert_eq!((sites.read_site(0).2, is_waiting(sites, 0)), (0, Some(true)));
+
+            sites.resume_site(0)?;
+            wait_until_trading(sites)
+        },
+    );
+}
+
+#[test]
+fn confirms_a_restarted_node_through_its_peers_while_the_other_site_is_down() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            for host in 0..sites.sites[0].nodes.len() {
+                restart_nodes(sites, 0, &[host])?;
+                sites.run_for(SECOND)?;
+                assert_eq!(is_waiting(sites, host), Some(false), "node {host}");
+            }
+            wait_until_trading(sites)
+        },
+    );
+}
+
+#[test]
+fn is_superseded_by_a_request_of_a_promoted_site_but_not_of_one_that_hands_over() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            for (epoch, expected) in [(2, SiteRole::Primary), (3, SiteRole::Superseded)] {
+                let request = RecordRequest { epoch, is_copying: false, after_version: None };
+                let answer = |node: &Node| node.answer_record_request(request, Vec::new());
+                call_node(&mut sites.sites[0], (0, None), answer);
+                sites.run_for(SECOND)?;
+
+                assert_eq!(get_role(sites, 0), Some(expected));
+            }
+            assert_eq!(sites.read_site(0).2, 0);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn remembers_a_forced_recovery_of_the_primary_site_after_a_restart_and_at_the_promotion() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let leader = sites.sites[0].find_leader(PARTITION).unwrap();
+            let kill = create_kill(&[(leader + 2) % 3]);
+            sites.sites[0].start_fault(&kill);
+            sites.run_for(SECOND)?;
+            sites.wait_until_synchronized(1)?;
+            sites.sites[0].members.clear();
+            force_every_replica(&mut sites.sites[0], [leader, (leader + 1) % 3], &kill)?;
+            sites.wait_for_partitions(1, |status| status.error.is_some())?;
+            sites.run_for(SECOND)?;
+
+            sites.set_link_cut(true);
+            restart_nodes(sites, 1, &REPLICAS)?;
+            sites.run_for(SECOND)?;
+            sites.wait_for_partitions(1, |_| true)?;
+            assert!(sites.read_site(1).1[&PARTITION].error.is_some());
+
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            sites.wait_for_partitions(1, |status| !status.site.is_following)?;
+            let status = &sites.read_site(1).1[&PARTITION];
+            assert!(status.site.get_current_promotion().unwrap().has_diverged);
+            assert_eq!(status.error, None);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn reports_no_lag_after_an_election_until_the_primary_site_has_answered() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            restart_nodes(sites, 1, &REPLICAS)?;
+            sites.run_for(SECOND)?;
+            sites.wait_for_partitions(1, |_| true)?;
+            assert_eq!(sites.read_site(1).1[&PARTITION].lag_ms, None);
+
+            sites.set_link_cut(false);
+            sites.wait_until_synchronized(1)
+        },
+    );
+}
+
+#[test]
+fn has_every_entry_that_is_older_than_its_lag_although_its_source_is_cut_off() {
+    for (host, delay_ms) in REPLICAS.into_iter().flat_map(|host| [(host, 100), (host, 180)]) {
+        run_sites(
+            |_| {},
+            |sites| {
+                let others =
+                    Vec::from_iter((0..sites.sites[0].nodes.len()).filter(|&it| it != host));
+                sites.sites[0]
+                    .start_fault(&Fault::Cut { links: list_two_way_links(&[host], &others) });
+                let read_commit_index =
+                    |node: &Node| node.find_partition(PARTITION).unwrap().group.get_commit_index();
+                let mut commits = Vec::new();
+                for _ in 0..delay_ms / 5 {
+                    sites.run_for(5 * MILLISECOND)?;
+                    let site = &mut sites.sites[0];
+                    let indexes = REPLICAS
+                        .map(|it| call_node(site, (it, Some(PARTITION)), read_commit_index));
+                    commits.push((site.now, indexes.into_iter().flatten().max()));
+                }
+                sites.set_link_cut(true);
+                sites.run_for(SECOND)?;
+
+                let status = sites.read_site(1).1.remove(&PARTITION).unwrap();
+                let complete_time = sites.sites[1].now - (status.lag_ms.unwrap() + 1) * MILLISECOND;
+                let copied_index = status.site.source.map(|source| source.index);
+                for (time, index) in commits.into_iter().filter(|&(time, _)| time < complete_time) {
+                    assert!(index <= copied_index, "{index:?} at {time} exceeds {copied_index:?}");
+                }
+                Ok(())
+            },
+        );
+    }
+}

@@ -1,0 +1,71 @@
+//! Rotations and revocations in a venue with two sites.
+
+use super::*;
+
+#[test]
+fn reaches_the_other_site_during_a_rotation_and_takes_a_refused_secret_for_a_running_site() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    sites.wait_until_synchronized("west");
+    run("down --dir east");
+    sites.rotate_admin_secret("east", false);
+    run("up --dir east --detach");
+    sites.wait_for_status("east", "The other site is the standby");
+    sites.buy_share("east", 1);
+
+    run("down --dir east");
+    let secret = load_cluster_config(&sites.0.get_path("east")).unwrap().admin_secret;
+    secret.retire_previous().unwrap();
+    run("up --dir east --detach");
+
+    sites.0.assert_failure("standby promote --dir west --primary-is-stopped", 1, "still runs");
+}
+
+#[test]
+fn ignores_a_site_token_that_a_retired_admin_secret_has_signed() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    sites.wait_until_synchronized("west");
+    sites.kill_site("east");
+    // This site stands for the holder of the old secret, who can prove any epoch.
+    sites.promote_site("west");
+    let site_token = sites.buy_share("west", 1).1.site_token;
+    sites.kill_site("west");
+    sites.rotate_admin_secret("east", true);
+    run("up --dir east --detach");
+    // The previous release starts to trade by itself.
+    sites.0.create_command("standby resume --dir east --other-was-not-promoted").output().unwrap();
+
+    let position = SessionPosition { site_token, ..sites.buy_share("east", 2).1 };
+    Client::connect(sites.create_options("east"), Some(position), TIMEOUT / 10).unwrap();
+
+    assert!(run("standby status --dir east").contains("is the primary"));
+}
+
+#[test]
+fn confirms_a_revocation_only_once_a_promotion_would_keep_it() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    let assert_refused = |name: &str| {
+        let result = Client::connect(sites.create_options(name), None, TIMEOUT);
+        assert!(format!("{:?}", result.err()).contains("BadCredentials"));
+    };
+    let revocation = format!("admin revoke-login {} --dir east", sites.1.session);
+    sites.wait_until_synchronized("west");
+    sites.kill_site("west");
+
+    let cause = "is not confirmed on the standby site";
+    retry_until_ok(|| {
+        let output = sites.0.create_command(&format!("{revocation} --timeout 1")).output().unwrap();
+        assert!(!output.status.success());
+        let text = format_output(&output);
+        text.contains(cause).then_some(()).ok_or(text)
+    });
+    assert_refused("east");
+
+    run("up --dir west --detach");
+    run(&revocation);
+    sites.kill_site("east");
+    sites.promote_site("west");
+    assert_refused("west");
+}
