@@ -1,6 +1,6 @@
 //! Trading phases, and the uncross that ends an auction.
 
-use crate::auction_price::{Cross, select_class};
+use crate::auction_price::Cross;
 use crate::event::{Event, EventKind, OrderState};
 use crate::waiting::WaitingClass;
 use crate::{Book, BookHead, OrderPool, Preparation, RestingOrder};
@@ -59,7 +59,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             }
             _ => None,
         };
-        let class = auction.map(|auction| select_class(auction == Auction::Closing));
+        let class = auction.map(|auction| self.select_class(auction == Auction::Closing));
         let uncross =
             auction.zip(class.and_then(|class| Some(self.find_auction_cross(class)?.price)));
         PhaseChange { phase, uncross, class, volume: 0 }
@@ -92,7 +92,8 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         (phase, price): (TradingPhase, Price),
         start: Option<RestingOrder>,
     ) -> impl Iterator<Item = RestingOrder> {
-        let [bids, offers] = self.find_auction_ladders(select_class(phase == TradingPhase::Closed));
+        let [bids, offers] =
+            self.find_auction_ladders(self.select_class(phase == TradingPhase::Closed));
         let ladders = [bids, offers, Some(self.store.get_ladder(Side::Sell))];
         let first_index = start.map_or(0, |it| it.side as usize + usize::from(!it.is_waiting()));
         let ladders = ladders.into_iter().enumerate().skip(first_index);
@@ -210,8 +211,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
 
     fn publish_imbalance(&mut self, events: &mut Vec<Event>) {
         let Some(auction) = self.head.state.phase.get_auction() else { return };
-        let Cross { price, demand, supply } =
-            self.find_auction_cross(select_class(auction == Auction::Closing)).unwrap_or_default();
+        let Cross { price, demand, supply } = self
+            .find_auction_cross(self.select_class(auction == Auction::Closing))
+            .unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price,

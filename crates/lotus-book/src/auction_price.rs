@@ -29,11 +29,6 @@ impl Cross {
 /// The auction-only orders of one auction, by [`Side`].
 type AuctionLadders<'a> = [Option<&'a Ladder>; 2];
 
-/// Returns the auction-only orders that take part in an uncross.
-pub(crate) fn select_class(is_closing: bool) -> WaitingClass {
-    if is_closing { WaitingClass::Close } else { WaitingClass::Open }
-}
-
 /// Returns the lowest of `values` from which on `is_reached` holds, or else their end.
 pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> bool) -> u64 {
     let Range { mut start, mut end } = values;
@@ -48,6 +43,14 @@ pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> 
 }
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    /// Returns the auction-only orders that take part in an uncross. A close that takes over another
+    /// auction has those that its indicative price has shown.
+    pub(crate) fn select_class(&self, is_closing: bool) -> WaitingClass {
+        let is_indicated = self.head.state.phase == TradingPhase::ClosingAuction
+            || self.store.pool.rules_version < 5;
+        if is_closing && is_indicated { WaitingClass::Close } else { WaitingClass::Open }
+    }
+
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
     /// If `is_closing`, a volatility auction has the collar of the close that takes it over.
     pub fn is_outside_collar(&self, price: Price, extension_count: u8, is_closing: bool) -> bool {
@@ -68,7 +71,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             return price.0.abs_diff(center.0) > width;
         }
         // Only the orders' own limits can confirm a first price.
-        let ladders = self.find_auction_ladders(select_class(is_closing));
+        let ladders = self.find_auction_ladders(self.select_class(is_closing));
         let Cross { demand, supply, .. } = self.measure_cross(ladders, price);
         let above = price.0.saturating_add(width).min(Price::MAX.0) + 1;
         let below = (price.0 - 1).saturating_sub(width);
@@ -141,7 +144,12 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     fn round_reference_price(&self) -> Option<Price> {
         let tick_size = self.head.state.instrument.tick_size.0;
         let step = if self.store.pool.rules_version >= 3 { tick_size.max(1) } else { 1 };
-        Some(Price((self.head.state.reference_price?.0 + (step - 1) / 2) / step * step))
+        let price = (self.head.state.reference_price?.0 + (step - 1) / 2) / step * step;
+        let (Price(max_price), _) = self.head.state.rules.get_order_maximums();
+        Some(Price(match self.store.pool.rules_version >= 5 {
+            true => price.min(max_price / step * step).max(step),
+            false => price,
+        }))
     }
 
     /// Returns the auction price with the auction-only orders of `class`, if anything would trade.
@@ -164,6 +172,10 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             low.price
         } else if let Some(reference_price) = self.round_reference_price() {
             reference_price.clamp(low.price, high.price)
+        } else if self.store.pool.rules_version >= 5 {
+            let middle = low.price.0.midpoint(high.price.0);
+            let excess = middle.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);
+            Price(middle - excess).max(low.price)
         } else {
             let half = (high.price.0 - low.price.0) / 2;
             let excess = half.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);

@@ -7,7 +7,29 @@ use lotus_types::{
     Action, CancelReason, OrderId, OrderTerms, Price, Sequence, SessionId, Side, Timestamp,
     charge_reductions,
 };
-use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::ops::{Deref, DerefMut, Range, RangeInclusive};
+
+/// The stops of one book that some trades have triggered. It is part of the snapshot format.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct StopTrigger {
+    /// The ranks of the stop prices that may still have such a stop, for purchases and for sales.
+    ranks: [Range<u64>; 2],
+    /// Later stops are not triggered.
+    last_sequence: Sequence,
+}
+
+impl StopTrigger {
+    /// Selects the stops up to `last_sequence` that trades in the range `prices` reach.
+    pub fn new(prices: &RangeInclusive<Price>, last_sequence: Sequence) -> Self {
+        let ranks = [prices.end().0, !prices.start().0].map(|rank| 0..rank.saturating_add(1));
+        Self { ranks, last_sequence }
+    }
+
+    /// Returns whether [`Book::find_triggered_stop`] has found that none of its stops is left.
+    pub fn is_exhausted(&self) -> bool {
+        self.ranks.iter().all(Range::is_empty)
+    }
+}
 
 impl OrderPool {
     /// Returns whether any book has a waiting stop.
@@ -23,17 +45,42 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.iterate_waiting_slots(WaitingClass::STOPS).map(|slot| self.store.get_order(slot))
     }
 
-    /// Returns the next stop that trades in the range `prices` activate. Each side goes by stop price and
-    /// then by entry, and of the two sides' first orders the older one is next.
-    pub fn find_triggered_stop(&self, prices: &RangeInclusive<Price>) -> Option<RestingOrder> {
-        charge_reductions(2);
-        let book = self.store.book;
-        let firsts = [(false, prices.end().0), (true, !prices.start().0)].map(|(is_sale, rank)| {
-            let keys = (book, is_sale, 0, Sequence(0))..=(book, is_sale, rank, Sequence(u64::MAX));
-            self.store.pool.waiting.by_trigger.range(keys).next()
-        });
-        let (_, &slot) = firsts.into_iter().flatten().min_by_key(|(key, _)| key.3)?;
+    /// Returns the next stop of `triggers`, which it advances. Each side goes by stop price and then by
+    /// entry, and of the two sides' first orders the older one is next.
+    pub fn find_triggered_stop<'a>(
+        &self,
+        triggers: impl Iterator<Item = &'a mut StopTrigger>,
+    ) -> Option<RestingOrder> {
+        let mut firsts = [None; 2];
+        for trigger in triggers {
+            for (first, is_sale) in firsts.iter_mut().zip([false, true]) {
+                *first = first.iter().copied().chain(self.advance_trigger(trigger, is_sale)).min();
+            }
+        }
+        let (.., slot) = firsts.into_iter().flatten().min_by_key(|&(_, reference, _)| reference)?;
         Some(self.store.get_order(slot))
+    }
+
+    /// Returns the rank, the reference and the slot of the first stop of `trigger` on one side.
+    fn advance_trigger(
+        &self,
+        trigger: &mut StopTrigger,
+        is_sale: bool,
+    ) -> Option<(u64, Sequence, u32)> {
+        let (book, ranks) = (self.store.book, &mut trigger.ranks[usize::from(is_sale)]);
+        while ranks.start < ranks.end {
+            charge_reductions(1);
+            let create_key = |rank| (book, is_sale, rank, Sequence(0));
+            let keys = create_key(ranks.start)..create_key(ranks.end);
+            match self.store.pool.waiting.by_trigger.range(keys).next() {
+                Some((&(.., rank, reference), &slot)) if reference <= trigger.last_sequence => {
+                    return Some((rank, reference, slot));
+                }
+                Some((&(.., rank, _), _)) => ranks.start = rank + 1,
+                None => ranks.start = ranks.end,
+            }
+        }
+        None
     }
 
     /// Returns a price above which `stop` cannot trade on arrival, if it is activated now.

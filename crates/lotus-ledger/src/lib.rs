@@ -176,6 +176,10 @@ pub struct Ledger {
     reserved_id_users: std::collections::BTreeSet<(SessionId, InstrumentIndex)>,
     #[serde(skip)]
     stop_cascade: Option<stops::StopCascade>,
+    /// The triggered stops that a volatility auction has kept from their activation.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    interrupted_cascades: std::collections::BTreeMap<InstrumentIndex, Vec<lotus_book::StopTrigger>>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     risk_controls: Box<risk::RiskControls>,
     /// Whether this site or the venue's other one extends the history.

@@ -360,6 +360,9 @@ impl Ledger {
         state.auction_end = is_timed.then(|| add_milliseconds(now, day.rules.reopening_auction_ms));
         day.set_instrument(instrument, state);
         day.revision += 1;
+        if phase == TradingPhase::Continuous {
+            self.resume_cascade(instrument);
+        }
     }
 
     #[inline(never)]

@@ -2,9 +2,11 @@
 //!
 //! Each activation is an incoming order of its own, with its own position in the log. Triggered quotes
 //! are withdrawn before the next one. A cascade that has had `max_fill_count` events ends in a
-//! volatility auction, and its other stops keep waiting.
+//! volatility auction, and from rules version 5 its other stops are activated when continuous trading
+//! resumes.
 
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::StopTrigger;
 use lotus_types::{
     Action, BookControl, FeedEvent, Price, RequestId, SessionId, Symbol, TradingPhase,
 };
@@ -40,6 +42,20 @@ impl Ledger {
         }
     }
 
+    fn interrupt_cascade(&mut self, instrument: InstrumentIndex, trigger: StopTrigger) {
+        if self.rules_version >= 5 && !trigger.is_exhausted() {
+            self.interrupted_cascades.entry(instrument).or_default().push(trigger);
+        }
+    }
+
+    /// Follows the start of continuous trading, whose uncross may have had no trade.
+    pub(crate) fn resume_cascade(&mut self, instrument: InstrumentIndex) {
+        if self.interrupted_cascades.contains_key(&instrument) {
+            let prices = Price(u64::MAX)..=Price(0);
+            self.stop_cascade.get_or_insert(StopCascade { instrument, prices, start_number: None });
+        }
+    }
+
     /// Must follow `withdraw_triggered_quotes`.
     #[inline(always)]
     pub(crate) fn activate_triggered_stops(&mut self) {
@@ -54,16 +70,26 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let Some(mut cascade) = self.stop_cascade.take() else { return Ok(()) };
-        let (instrument, prices) = (cascade.instrument, &cascade.prices);
-        let stop = step.read_book(instrument, |book| {
-            book.find_triggered_stop(prices)
-                .filter(|_| book.get_phase() == TradingPhase::Continuous)
+        let instrument = cascade.instrument;
+        let mut triggers = self.interrupted_cascades.remove(&instrument).unwrap_or_default();
+        let (stop, phase, trigger) = step.read_book(instrument, |book| {
+            let mut trigger = StopTrigger::new(&cascade.prices, book.get_last_sequence());
+            let stop = book.find_triggered_stop(triggers.iter_mut().chain([&mut trigger]));
+            (stop, book.get_phase(), trigger)
         })?;
-        let Some(stop) = stop else { return Ok(()) };
+        triggers.retain(|trigger| !trigger.is_exhausted());
+        self.interrupted_cascades.extend((!triggers.is_empty()).then_some((instrument, triggers)));
+        let Some(stop) = stop.filter(|_| phase == TradingPhase::Continuous) else {
+            if phase == TradingPhase::VolatilityAuction {
+                self.interrupt_cascade(instrument, trigger);
+            }
+            return Ok(());
+        };
         let event_count = self.feed_number - *cascade.start_number.get_or_insert(self.feed_number);
         if self.skip_if_declared(instrument, step)? {
         } else if (1..=event_count).contains(&self.work_limits.max_fill_count.into()) {
             self.set_instrument_phase(instrument, TradingPhase::VolatilityAuction, step)?;
+            self.interrupt_cascade(instrument, trigger);
         } else {
             self.stop_cascade = Some(cascade);
             let control = match self.is_stop_covered(instrument, &stop, step)? {

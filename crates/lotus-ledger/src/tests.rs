@@ -1,6 +1,7 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod adopted_quotes;
+mod auction_prices;
 mod bounded_work;
 mod cancel_jobs;
 mod captures;

@@ -136,6 +136,7 @@ impl ReferenceBook {
         if self.phase == phase {
             return;
         }
+        self.mark_interrupted_stops(phase);
         self.traded_prices = None;
         if let Some(auction) = self.find_ending_auction(phase) {
             self.uncross(auction);
@@ -174,8 +175,12 @@ impl ReferenceBook {
         &self,
         is_closing: bool,
     ) -> impl Iterator<Item = ReferenceOrder> {
-        let time_in_force =
-            if is_closing { TimeInForce::AtTheClose } else { TimeInForce::AtTheOpen };
+        let is_indicated = self.phase == TradingPhase::ClosingAuction || self.rules_version < 5;
+        let time_in_force = if is_closing && is_indicated {
+            TimeInForce::AtTheClose
+        } else {
+            TimeInForce::AtTheOpen
+        };
         self.waiting_orders
             .values()
             .filter(move |order| order.time_in_force == time_in_force)
@@ -194,8 +199,13 @@ impl ReferenceBook {
 
     fn round_reference_price(&self) -> Option<Price> {
         let (price, tick_size) = (self.get_reference_price()?, self.instrument.tick_size.0);
+        let max_price = self.rules.get_order_maximums().0;
         Some(match price.0 % tick_size {
             _ if self.rules_version < 3 => price,
+            _ if self.rules_version >= 5 && price.0 < tick_size => Price(tick_size),
+            excess if self.rules_version >= 5 && price.0 - excess + tick_size > max_price.0 => {
+                Price(price.0 - excess)
+            }
             excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
             excess => Price(price.0 - excess),
         })
@@ -222,7 +232,10 @@ impl ReferenceBook {
         candidates.retain(|candidate| candidate.get_buy_surplus().abs() == min_surplus);
         let (low, high) = (candidates.first()?.price, candidates.last()?.price);
         let tick_size = self.instrument.tick_size.0;
-        let midpoint = Price(low.0 + (high.0 - low.0) / 2 / tick_size * tick_size);
+        let midpoint = Price(match self.rules_version >= 5 {
+            true => (low.0 + high.0) / 2 / tick_size * tick_size,
+            false => low.0 + (high.0 - low.0) / 2 / tick_size * tick_size,
+        });
         let price = if candidates.iter().all(|candidate| candidate.get_buy_surplus() > 0) {
             high
         } else if candidates.iter().all(|candidate| candidate.get_buy_surplus() < 0) {

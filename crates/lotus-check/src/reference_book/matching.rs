@@ -247,6 +247,7 @@ impl ReferenceBook {
             let [high, low] = [Side::Buy, Side::Sell]
                 .map(|side| self.worsen_price(anchor?.0, side, self.rules.volatility_band_bps));
             if high.is_some_and(|high| price > high) || low.is_some_and(|low| price < low) {
+                self.mark_interrupted_stops(TradingPhase::VolatilityAuction);
                 self.enter_phase(TradingPhase::VolatilityAuction);
                 break;
             }

@@ -137,6 +137,8 @@ pub struct ReferenceBook {
     business_date: BusinessDate,
     /// The lowest and the highest trade since the last request or change of phase.
     traded_prices: Option<(Price, Price)>,
+    /// The references of the stops that were triggered when a volatility auction started.
+    interrupted_stops: std::collections::BTreeSet<Sequence>,
     /// Events of the current operation.
     events: Vec<ReferenceEvent>,
 }
@@ -161,6 +163,7 @@ impl ReferenceBook {
             waiting_orders: FxHashMap::default(),
             business_date: BusinessDate::NONE,
             traded_prices: None,
+            interrupted_stops: Default::default(),
             events: Vec::new(),
         }
     }

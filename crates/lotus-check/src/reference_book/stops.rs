@@ -12,18 +12,34 @@ impl ReferenceBook {
         self.iterate_orders().chain(self.waiting_orders.values())
     }
 
+    fn iterate_triggered_stops(&self) -> impl Iterator<Item = &ReferenceOrder> {
+        let is_reached = |stop: &ReferenceOrder, (low, high)| match stop.side {
+            Side::Buy => stop.options.terms.stop_price <= high,
+            Side::Sell => stop.options.terms.stop_price >= low,
+        };
+        self.waiting_orders.values().filter(move |stop| {
+            self.phase == TradingPhase::Continuous
+                && stop.options.terms.is_stop()
+                && (self.traded_prices.is_some_and(|prices| is_reached(stop, prices))
+                    || self.interrupted_stops.contains(&stop.reference))
+        })
+    }
+
+    /// Must precede a change to `phase`.
+    pub(super) fn mark_interrupted_stops(&mut self, phase: TradingPhase) {
+        if phase == TradingPhase::VolatilityAuction && self.rules_version >= 5 {
+            self.interrupted_stops =
+                self.iterate_triggered_stops().map(|it| it.reference).collect();
+        }
+    }
+
     /// Returns the stop that must be activated next.
     pub fn find_triggered_stop(&self) -> Option<ReferenceOrder> {
-        let (low, high) = self.traded_prices.filter(|_| self.phase == TradingPhase::Continuous)?;
-        let list_side = |side| {
-            self.waiting_orders
-                .values()
-                .filter(move |it| it.options.terms.is_stop() && it.side == side)
-        };
+        let list_side = |side| self.iterate_triggered_stops().filter(move |it| it.side == side);
         let get_stop_price = |stop: &ReferenceOrder| stop.options.terms.stop_price;
-        let purchase = (list_side(Side::Buy).filter(|stop| get_stop_price(stop) <= high))
-            .min_by_key(|stop| (get_stop_price(stop), stop.reference));
-        let sale = (list_side(Side::Sell).filter(|stop| get_stop_price(stop) >= low))
+        let purchase =
+            list_side(Side::Buy).min_by_key(|stop| (get_stop_price(stop), stop.reference));
+        let sale = list_side(Side::Sell)
             .min_by_key(|stop| (std::cmp::Reverse(get_stop_price(stop)), stop.reference));
         purchase.into_iter().chain(sale).min_by_key(|stop| stop.reference).copied()
     }

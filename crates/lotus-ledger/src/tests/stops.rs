@@ -53,6 +53,30 @@ fn ends_a_long_cascade_in_an_auction_and_keeps_the_other_stops() {
 }
 
 #[test]
+fn resumes_an_interrupted_cascade_only_for_the_stops_that_it_has_reached() {
+    let mut replay = create_chain(100);
+    let stops = (1001..=1120).map(|id| create_stop(id, 900));
+    let rules = Command::SetRules(crate::RULES_VERSION);
+    apply_commands(&mut replay, std::iter::once(rules).chain(stops));
+    assert_eq!(start_cascade(&mut replay), Vec::from_iter(1001..=1050));
+    let cancel = create_mass_cancel(20, CancelScope::Firm, None, None);
+    apply_commands(&mut replay, [cancel, create_stop(2000, 800)]);
+    apply_commands(&mut replay, vec![Command::ContinueCancels(32); 200]);
+    assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::VolatilityAuction);
+
+    // Without offers, no further trade triggers anything.
+    for _ in 0..3 {
+        apply_in_slices(&mut replay, &[Command::Market(MarketCommand::Advance(0))]);
+    }
+
+    let book = replay.books.get_book(0);
+    assert_eq!(book.get_phase(), TradingPhase::Continuous);
+    let mut actual = Vec::from_iter(book.iterate_stops().map(|stop| stop.order_id.0));
+    actual.sort_unstable();
+    assert_eq!(actual, Vec::from_iter((1..550).chain([2000])));
+}
+
+#[test]
 fn cancels_waiting_stops_in_the_steps_of_a_large_mass_cancel() {
     let mut replay = create_chain(2000);
     apply_in_slices(&mut replay, &[create_mass_cancel(11, CancelScope::Firm, None, None)]);

@@ -4,9 +4,10 @@ use super::TradeState;
 use super::cross::CrossFollower;
 use lotus_ledger::{OutputSink, Replay, RoutedReport};
 use lotus_types::{
-    BookControl, BreakAttempt, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, FeedMessage,
-    Price, ReportKind, Sequence, Symbol, Timestamp, TradeBreak,
+    BookControl, BreakAttempt, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, FeedEvent,
+    FeedMessage, Price, ReportKind, Sequence, Symbol, Timestamp, TradeBreak,
 };
+use std::ops::RangeInclusive;
 
 /// A reference price, from a trade or else from the operator.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +30,9 @@ pub(super) struct TradeFollower {
     initial_prices: Option<(Option<Price>, Option<Price>)>,
     /// Without those of broken trades.
     prices: Vec<PriceEntry>,
+    /// The instrument's last event, and its last one before the volatility anchor was last removed.
+    last_sequence: Sequence,
+    reset_sequence: Sequence,
     crosses: CrossFollower,
     rules_version: u16,
 }
@@ -45,6 +49,8 @@ impl TradeFollower {
             omitted_sequence: Sequence(0),
             initial_prices: Some((None, None)),
             prices: Vec::new(),
+            last_sequence: Sequence(0),
+            reset_sequence: Sequence(0),
             crosses: CrossFollower::default(),
             rules_version: 0,
         }
@@ -87,10 +93,7 @@ impl TradeFollower {
             Some(entry) => Some(entry.price),
             None => self.initial_prices?.0,
         };
-        let PriceEntry { price, timestamp, .. } = self.prices[position];
-        let previous_price =
-            earlier.last().map(|entry| entry.price).or_else(|| self.initial_prices?.1);
-        let next_time = later.first().map_or(Timestamp(u64::MAX), |entry| entry.timestamp);
+        let anchor_time = replay.books.get_book(index).get_anchor().map(|(_, since)| since);
         Some(TradeState::Standing(Box::new(BreakAttempt {
             command: BreakCommand {
                 symbol,
@@ -99,10 +102,39 @@ impl TradeFollower {
                 sides: self.sides.clone(),
             },
             price_change_count: replay.ledger.get_price_change_count(),
-            anchor_times: (previous_price != Some(price)).then_some(timestamp..=next_time),
+            anchor_times: self.find_anchor_times(position, anchor_time),
             is_format_1_trade,
             cross: self.crosses.cross,
         })))
+    }
+
+    /// Returns the start times of the anchors that have, or may get, their price from the trade at
+    /// `position` in `prices`. `anchor_time` is that of the current anchor.
+    fn find_anchor_times(
+        &self,
+        position: usize,
+        anchor_time: Option<Timestamp>,
+    ) -> Option<RangeInclusive<Timestamp>> {
+        let (trade, next) = (&self.prices[position], self.prices.get(position + 1));
+        let previous_price =
+            self.prices[..position].last().map(|it| it.price).or_else(|| self.initial_prices?.1);
+        // All trades of one log entry have the same timestamp, whether or not they precede the anchor.
+        let precedes_anchor = |entry: &PriceEntry| {
+            anchor_time.is_none_or(|time| entry.timestamp < time)
+                || entry.trade_sequence.is_none_or(|sequence| sequence <= self.reset_sequence)
+        };
+        let is_source = match precedes_anchor(trade) {
+            true => !next.is_some_and(precedes_anchor),
+            false => previous_price.is_none(),
+        };
+        let first_time = match anchor_time {
+            Some(time) if is_source => time,
+            Some(time) => trade.timestamp.max(Timestamp(time.0.saturating_add(1))),
+            None => trade.timestamp,
+        };
+        // Only the last price can be that of a later anchor.
+        let last_time = if next.is_some() { anchor_time? } else { Timestamp(u64::MAX) };
+        (previous_price != Some(trade.price)).then_some(first_time..=last_time)
     }
 
     /// Precedes a new ITCH session, in which no earlier trade has a match number.
@@ -182,10 +214,24 @@ impl OutputSink for TradeFollower {
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         if message.symbol == self.symbol {
             self.crosses.handle_message(message, self.trade_sequence, self.rules_version);
+            self.last_sequence = message.sequence;
+            if matches!(message.event, FeedEvent::PhaseChanged { .. }) {
+                self.reset_sequence = message.sequence;
+            }
         }
     }
 
     fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
+        if symbol == self.symbol
+            && matches!(
+                control,
+                BookControl::SetReferencePrice(_)
+                    | BookControl::RemoveReferencePrice
+                    | BookControl::BreakTrade { keeps_anchor: false, .. }
+            )
+        {
+            self.reset_sequence = self.last_sequence;
+        }
         match control {
             _ if symbol != self.symbol => {}
             BookControl::SetReferencePrice(price) => {

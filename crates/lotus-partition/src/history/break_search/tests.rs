@@ -119,6 +119,34 @@ fn keeps_the_volatility_anchor_unless_it_came_from_the_broken_trade() {
 }
 
 #[test]
+fn keeps_the_volatility_anchor_if_a_later_fill_of_its_first_order_is_broken() {
+    let mut log = TestLog::new();
+    let rules =
+        TradingRules { volatility_band_bps: 1000, volatility_window_ms: 1, ..Default::default() };
+    let action =
+        OperatorAction::SetReferencePrice { symbol: "A".parse().unwrap(), price: Price(100) };
+    log.append_commands([
+        Command::Market(MarketCommand::SetRules(rules)),
+        Command::Protection(ProtectionCommand::Operator { command_id: 1, action }),
+    ]);
+    append_order(&mut log, Side::Sell, 1, 99);
+    let mut offer = create_order(1, Side::Sell, 1);
+    if let Action::New { price, .. } = &mut offer {
+        *price = Some(Price(100));
+    }
+    log.append_actions(3, [offer]);
+    append_order(&mut log, Side::Buy, 2, 100);
+    let sequence = log.apply_entries(&mut ()).books.get_book(0).get_last_sequence();
+    append_trade(&mut log, 109);
+
+    break_trade(&mut log, sequence);
+    append_trade(&mut log, 118);
+
+    let actual = log.apply_entries(&mut ()).books.get_book(0).get_phase();
+    assert_eq!(actual, TradingPhase::VolatilityAuction);
+}
+
+#[test]
 fn breaks_a_trade_once_although_its_order_is_replaced_and_trades_before_every_attempt() {
     let mut log = TestLog::new();
     append_order(&mut log, Side::Sell, 1, 100);

@@ -1,0 +1,74 @@
+//! The price of an uncross after a change of tick size, and at a close that takes over an auction.
+
+use super::venue::*;
+use super::*;
+use TimeInForce::{AtTheClose, Day};
+
+fn create_market() -> Replay {
+    let mut replay = create_venue(1);
+    let rules = MarketCommand::SetRules(TradingRules::default());
+    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION), Command::Market(rules)]);
+    replay
+}
+
+/// The price 0 stands for a market order.
+fn enter_orders(replay: &mut Replay, orders: &[(Side, u64, u64, TimeInForce)]) {
+    for &(side, limit, quantity, time_in_force) in orders {
+        let order_id = OrderId(replay.ledger.applied_index);
+        let (price, quantity) = ((limit > 0).then_some(Price(limit)), Quantity(quantity));
+        let options = OrderOptions::NONE;
+        let action = Action::New { order_id, side, price, quantity, time_in_force, options };
+        apply_commands(replay, [create_request(10 + 10 * side as u32, 0, action)]);
+    }
+}
+
+fn set_tick_size(replay: &mut Replay, tick_size: u64) {
+    let instrument = Instrument { tick_size: Price(tick_size), ..replay.ledger.instruments[0] };
+    apply_commands(replay, [Command::List(Listing { instrument, partition_count: 1 })]);
+}
+
+/// Returns the indicative price and quantity, and those of the uncross, if there is one.
+fn enter_phase(replay: &mut Replay, phase: TradingPhase) -> Vec<(u64, u64)> {
+    let command =
+        MarketCommand::Day(1, lotus_days::DayCommand::SetPhase { phase, ignores_clocks: true });
+    let commands = [MarketCommand::PublishImbalance(0), command, MarketCommand::Advance(0)];
+    let feed = apply_in_slices(replay, &commands.map(Command::Market)).feed;
+    Vec::from_iter(feed.iter().filter_map(|message| match message.event {
+        FeedEvent::Imbalance { price, paired_quantity: quantity, .. }
+        | FeedEvent::Uncrossed { price, quantity, .. } => Some((price.0, quantity.0)),
+        _ => None,
+    }))
+}
+
+#[test]
+fn rounds_a_first_price_down_to_the_new_tick_size() {
+    let mut replay = create_market();
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    enter_orders(&mut replay, &[(Side::Sell, 1001, 1, Day), (Side::Buy, 1021, 1, Day)]);
+    set_tick_size(&mut replay, 5);
+
+    assert_eq!(enter_phase(&mut replay, TradingPhase::Continuous), [(1010, 1); 2]);
+}
+
+#[test]
+fn trades_market_orders_at_one_tick_if_the_reference_price_rounds_to_zero() {
+    let mut replay = create_market();
+    enter_orders(&mut replay, &[(Side::Sell, 50, 1, Day), (Side::Buy, 50, 1, Day)]);
+    set_tick_size(&mut replay, 100);
+    enter_phase(&mut replay, TradingPhase::ClosingAuction);
+    enter_orders(&mut replay, &[(Side::Sell, 0, 1, AtTheClose), (Side::Buy, 0, 1, AtTheClose)]);
+
+    assert_eq!(enter_phase(&mut replay, TradingPhase::Closed), [(100, 1); 2]);
+}
+
+#[test]
+fn trades_at_the_indicative_price_when_the_close_takes_over_a_reopening() {
+    let mut replay = create_market();
+    let resume = MarketCommand::Resume { instrument: 0, auction_ms: Some(1000) };
+    apply_commands(&mut replay, [MarketCommand::Halt(0), resume].map(Command::Market));
+    let bids = [(Side::Buy, 100, 10, Day), (Side::Buy, 92, 500, Day)];
+    enter_orders(&mut replay, &bids);
+    enter_orders(&mut replay, &[(Side::Sell, 100, 10, Day), (Side::Sell, 90, 500, AtTheClose)]);
+
+    assert_eq!(enter_phase(&mut replay, TradingPhase::Closed), [(100, 10); 2]);
+}
