@@ -15,7 +15,7 @@ const MIN_BLOCKS_PER_CHUNK: usize = 4;
 /// A chunk ends only with an entry. If it grows to this multiple of its usual length, and to
 /// [`MIN_OMITTED_LENGTH`], its output is omitted.
 const OMISSION_FACTOR: usize = 16;
-const MIN_OMITTED_LENGTH: usize = 1 << 20;
+const MIN_OMITTED_LENGTH: usize = 2 << 20;
 
 /// A point in the output.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

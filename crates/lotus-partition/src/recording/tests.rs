@@ -273,7 +273,7 @@ fn decodes_the_output_of_colliding_sessions_and_symbols_after_batches() {
 #[test]
 fn omits_the_output_of_a_huge_entry_for_good_and_answers_from_the_log() {
     let (mut log, mut chunks) = (create_log(), Vec::new());
-    log.append_sweep(600);
+    log.append_sweep(900);
     log.append_actions(3, [create_order(1, Side::Buy, 1)]);
 
     let mut history = record_history(&log, &mut chunks);
