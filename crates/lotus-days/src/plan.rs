@@ -152,7 +152,20 @@ impl DayPlan {
         (start_time, now): (Timestamp, Timestamp),
     ) {
         let is_future = |day: &&DayRecord| day.hours.get_start_time() > Some(now);
-        while self.days.iter().filter(is_future).count() < FUTURE_DAY_COUNT
+        self.append_days_while(calendar, first_number, start_time, |plan| {
+            plan.days.iter().filter(is_future).count() < FUTURE_DAY_COUNT
+        });
+    }
+
+    /// Like [`append_days`](Self::append_days), as long as `needs_day`.
+    pub(crate) fn append_days_while(
+        &mut self,
+        calendar: &dyn TradingCalendar,
+        first_number: u32,
+        start_time: Timestamp,
+        needs_day: impl Fn(&Self) -> bool,
+    ) {
+        while needs_day(self)
             && let Some((date, hours)) = self.find_next_day(calendar, start_time)
         {
             let number = self.days.last().map_or(first_number, |day| day.number + 1);

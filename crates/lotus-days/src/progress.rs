@@ -184,11 +184,18 @@ impl DayProgress {
     /// Returns the next transition that changes the market.
     pub fn find_next_transition(&self, state: MarketState) -> Option<ScheduledTransition> {
         let plan = self.register.plan.as_ref()?;
-        let stays_closed = state.phase == TradingPhase::Closed && self.has_started(state);
-        let (time, transition) = match (state.is_ending, stays_closed) {
-            (true, _) => plan.find_transition(state.day_number + 1, None),
-            (false, true) => plan.find_transition(state.day_number, Some(Stage::AfterClose)),
-            (false, false) => plan.find_transition(state.day_number, self.stage),
+        let (time, transition) = match state.is_ending {
+            true => plan.find_transition(state.day_number + 1, None),
+            false => {
+                let stages = plan.find_day(state.day_number)?.hours.get_stages().iter();
+                let is_omitted = |&stage: &Stage| {
+                    Some(stage) <= self.stage
+                        || !self.is_stage_effective(stage, state)
+                        || stage <= self.highest_stage && stage.get_phase() == state.phase
+                };
+                let last_omitted = stages.map(|&(_, stage)| stage).take_while(is_omitted).last();
+                plan.find_transition(state.day_number, last_omitted)
+            }
         }?;
         let time = jiff::Timestamp::from_nanosecond(time.0.into()).ok()?;
         Some(ScheduledTransition { time, transition })
@@ -249,12 +256,14 @@ impl DayProgress {
         Some((recall, position))
     }
 
-    /// Replaces the copy of the register, unless it is as new.
+    /// Replaces the copy of the register, unless it is as new. An operator last set a phase at
+    /// `phase_time`.
     pub fn set_register(
         &mut self,
         version: RegisterVersion,
         register: DayRegister,
         state: MarketState,
+        phase_time: Timestamp,
     ) {
         if self.has_version(version) {
             return;
@@ -279,9 +288,11 @@ impl DayProgress {
             Some(_) if !state.has_opened => {
                 (self.stage, self.highest_stage) = (None, Stage::BeforeStart)
             }
-            // A stage that later hours have moved into the future applies again.
+            // A stage that later hours have moved into the future applies again. If the copy arrives
+            // late, an operator's phase may have followed that stage already.
             Some(hours) if old_hours.as_ref() != Some(hours) => {
-                self.stage = self.stage.min(Some(hours.find_stage(plan.change_time)));
+                self.stage =
+                    self.stage.min(Some(hours.find_stage(plan.change_time.max(phase_time))));
             }
             Some(_) => {}
         }
@@ -364,18 +375,19 @@ impl DayProgress {
         }
     }
 
+    /// Later hours neither reopen a day nor return it to its opening phases.
+    fn is_stage_effective(&self, stage: Stage, state: MarketState) -> bool {
+        !self.has_started(state)
+            || state.phase != TradingPhase::Closed
+                && stage >= self.highest_stage.clamp(Stage::PreOpen, Stage::ClosingAuction)
+    }
+
     fn enter_stage(&mut self, stage: Stage, state: &mut MarketState) {
         if Some(stage) <= self.stage {
             return;
         }
-        let is_effective = if self.has_started(*state) {
-            // Later hours do not return a day to its opening phases.
-            state.phase != TradingPhase::Closed
-                && stage >= self.highest_stage.clamp(Stage::PreOpen, Stage::ClosingAuction)
-        } else {
-            state.has_opened |= stage > Stage::BeforeStart;
-            true
-        };
+        let is_effective = self.is_stage_effective(stage, *state);
+        state.has_opened |= !self.has_started(*state) && stage > Stage::BeforeStart;
         (self.stage, self.highest_stage) = (Some(stage), self.highest_stage.max(stage));
         if self.ignores_clocks() {
             self.phase_origin = PhaseOrigin::Manual;

@@ -310,7 +310,12 @@ impl DayRegister {
             is_bound: current.is_extra,
             ..DayPosition::default()
         };
-        let new_plan = create_plan(plan.clone(), &position, calendar, now, start);
+        let mut new_plan = create_plan(plan.clone(), &position, calendar, now, start);
+        // Later hours can make today one of the days ahead, which must displace no issued day.
+        let get_last_number = |plan: &DayPlan| plan.days.last().map(|day| day.number);
+        new_plan.append_days_while(calendar, current.number, now, |new_plan| {
+            get_last_number(new_plan) < get_last_number(plan)
+        });
         let is_compatible = remaining_days.clone().all(|old| {
             new_plan.find_day(old.number).is_some_and(|new| {
                 new.date == old.date && (old.hours.has_started(now) || !new.hours.has_started(now))
@@ -454,12 +459,7 @@ fn create_plan(
         {
             Some(create_day((date, delay_end(hours, now))))
         }
-        Some(day)
-            if is_manual
-                && day.date == Some(today)
-                && todays_day.is_none()
-                && position.manual_phase != Some(TradingPhase::Closed) =>
-        {
+        Some(day) if is_manual && day.date == Some(today) && todays_day.is_none() => {
             Some(DayRecord { is_extra: true, ..day_without_hours })
         }
         _ if start == Some(ScheduleStart::Now) => first_day.map(create_day),

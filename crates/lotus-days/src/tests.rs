@@ -49,6 +49,7 @@ impl TradingCalendar for Calendar {
 struct Partition {
     progress: DayProgress,
     state: MarketState,
+    phase_time: Timestamp,
 }
 
 impl Default for Partition {
@@ -59,17 +60,20 @@ impl Default for Partition {
             has_opened: true,
             is_ending: false,
         };
-        Self { progress: DayProgress::default(), state }
+        Self { progress: DayProgress::default(), state, phase_time: Timestamp(0) }
     }
 }
 
 impl Partition {
     fn copy_register(&mut self, version: u64, register: &DayRegister) {
         let version = RegisterVersion { cluster_id: [1; 16], version };
-        self.progress.set_register(version, register.clone(), self.state);
+        self.progress.set_register(version, register.clone(), self.state, self.phase_time);
     }
 
     fn apply_command(&mut self, command: DayCommand, now: Timestamp) {
+        if matches!(command, DayCommand::SetPhase { .. }) {
+            self.phase_time = now;
+        }
         self.progress.apply_command(command, &mut self.state, now);
         self.state.day_number += u32::from(std::mem::take(&mut self.state.is_ending));
     }

@@ -49,7 +49,8 @@ impl Ledger {
 
     pub(crate) fn set_days(&mut self, (version, register): (RegisterVersion, DayRegister)) {
         self.keep_scheduled_date();
-        self.days.set_register(version, register, self.trading_day.get_state());
+        let day = &self.trading_day;
+        self.days.set_register(version, register, day.get_state(), day.phase_time);
         self.trading_day.revision += 1;
     }
 
@@ -64,6 +65,9 @@ impl Ledger {
             return;
         }
         self.days.apply_command(command, &mut state, now);
+        if self.rules_version >= 5 && matches!(command, DayCommand::SetPhase { .. }) {
+            day.phase_time = now;
+        }
         let is_held = &mut self.generations.is_market_held;
         *is_held &= !matches!(command, DayCommand::SetPhase { .. });
         // A day on which this partition is held closed opens, as it does in the other partitions.

@@ -38,6 +38,9 @@ impl Ledger {
         if version >= 4 {
             self.adopt_reserved_ids(step)?;
         }
+        if version >= 5 {
+            self.record_first_opening(step.timestamp);
+        }
         self.rules_version = version;
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;

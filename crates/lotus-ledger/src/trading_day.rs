@@ -42,6 +42,10 @@ pub struct TradingDay {
     /// The date on which the last day opened, in UTC or by its former schedule, if that is known.
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     pub(crate) opening_date: lotus_types::BusinessDate,
+    /// The log time at which an operator last set the market phase.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(crate) phase_time: Timestamp,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
     #[serde(skip)]
     pub command_count: u64,
@@ -68,6 +72,7 @@ impl Default for TradingDay {
             schedule: ScheduleState::default(),
             uncounted_cuts: Vec::new(),
             opening_date: Default::default(),
+            phase_time: Timestamp(0),
             command_count: 0,
             revision: 0,
             phase_counts: PhaseCounts::default(),

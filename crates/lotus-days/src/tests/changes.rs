@@ -167,7 +167,7 @@ fn keeps_an_operators_phase_during_a_recall_until_the_scheduled_close() {
     venue.recall_days(RecallPurpose::Command(1));
 
     assert_eq!(venue.run_until(2, 930), (1, Continuous));
-    let Partition { progress, state } = &venue.partition;
+    let Partition { progress, state, .. } = &venue.partition;
     assert_eq!(progress.plan_step(*state, true, Some([venue.now; 2])), DayStep::Postpone);
     assert_eq!(venue.run_until(2, 1600), (1, Closed));
     assert!(!venue.partition.progress.is_bound(venue.partition.state));
@@ -226,5 +226,39 @@ fn reopens_no_closed_day_and_opens_the_next_date_after_every_sequence_of_command
         for hhmm in [0, 1200] {
             check_sequences(&Venue::create(calendar, 2, hhmm), 5);
         }
+    }
+}
+
+#[test]
+fn announces_no_opening_phase_that_a_started_day_omits() {
+    let mut venue = Venue::create(Some(REGULAR), 2, 1100);
+    venue.set_calendar(LATE_OPEN);
+
+    let actual = venue.partition.progress.find_next_transition(venue.partition.state).unwrap();
+
+    assert_eq!(actual.transition, lotus_types::Transition::EnterPhase(ClosingAuction));
+}
+
+#[test]
+fn postpones_the_open_without_a_recall_after_pre_open_has_started() {
+    let mut venue = Venue::create(Some(REGULAR), 2, 800);
+    venue.run_until(2, 930);
+
+    assert!(venue.register.change_hours(&LATE_OPEN, venue.now, None));
+    assert_eq!(venue.run_until(2, 1000), (1, PreOpen));
+    assert_eq!(venue.run_until(2, 1400), (1, Continuous));
+}
+
+#[test]
+fn ends_a_day_that_an_operator_has_opened_and_closed_before_it_became_a_holiday() {
+    for creation_day in [1, 2] {
+        let mut venue = Venue::create(Some(REGULAR), creation_day, 700);
+        let (day_number, _) = venue.run_until(2, 800);
+        venue.set_phase(Continuous);
+        venue.set_phase(Closed);
+
+        venue.set_calendar(HOLIDAY);
+
+        assert_eq!(venue.run_until(3, 1100), (day_number + 1, Continuous));
     }
 }

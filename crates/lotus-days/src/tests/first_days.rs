@@ -7,6 +7,7 @@ use TradingPhase::*;
 fn create_legacy_partition(hhmm: Option<u64>, phase: TradingPhase, has_opened: bool) -> Partition {
     let time = hhmm.map(|hhmm| create_time(1, hhmm));
     Partition {
+        phase_time: Timestamp(0),
         progress: DayProgress::from_legacy_log(time, DayEnd::default(), DayEnd::default()),
         state: MarketState { day_number: 5, phase, has_opened, is_ending: false },
     }

@@ -2,7 +2,9 @@
 
 use super::venue::*;
 use super::*;
-use lotus_days::{DayCommand, DayPlan, DayRecord, DayRegister, RegisterVersion};
+use lotus_days::{
+    DayCommand, DayPlan, DayRecord, DayRegister, DayStep, RegisterVersion, Stage, TradingHours,
+};
 
 const DAY_NS: u64 = 86_400_000_000_000;
 
@@ -168,4 +170,41 @@ fn cancels_a_market_purchase_whose_credit_does_not_cover_the_closing_price() {
 
         assert_eq!(count_cancels(&output, CancelReason::CreditLimit), expected);
     }
+}
+
+#[test]
+fn expires_no_order_of_a_later_date_than_that_on_which_the_first_day_opened() {
+    let mut replay = create_market();
+    set_date(&mut replay, 100);
+    apply_commands(&mut replay, [Command::SetRules(5)]);
+    set_date(&mut replay, 101);
+    apply_commands(&mut replay, [create_dated_bid(1, 101)]);
+
+    assert_eq!(count_cancels(&end_day(&mut replay), CancelReason::Expired), 0);
+}
+
+#[test]
+fn repeats_no_stage_that_an_operators_phase_has_followed_at_a_late_change_of_hours() {
+    let mut replay = create_market();
+    apply_commands(&mut replay, [Command::SetRules(5)]);
+    let create_time = |date| Timestamp(date * DAY_NS);
+    let set_hours = |replay: &mut Replay, version, end_date| {
+        let stages = vec![(create_time(2), Stage::PreOpen), (create_time(4), Stage::Continuous)];
+        let hours = TradingHours { segments: vec![stages], end_time: Some(create_time(end_date)) };
+        let days = vec![DayRecord { number: 1, date: None, hours, is_extra: false }];
+        let plan = Some(DayPlan { days, change_time: create_time(3), ..DayPlan::default() });
+        let register = DayRegister { plan, ..Default::default() };
+        replay.ledger.set_days((RegisterVersion { cluster_id: [1; 16], version }, register));
+    };
+    set_hours(&mut replay, 1, 10);
+    set_date(&mut replay, 5);
+    let opening = create_day_command(&replay, DayCommand::EnterStage(Stage::Continuous));
+    apply_commands(&mut replay, [opening]);
+    set_phase(&mut replay, TradingPhase::ClosingAuction);
+
+    set_hours(&mut replay, 2, 11);
+
+    let state = replay.ledger.trading_day.get_state();
+    let actual = replay.ledger.days.plan_step(state, true, Some([create_time(6); 2]));
+    assert_eq!(actual, DayStep::Idle(Some(create_time(11))));
 }
