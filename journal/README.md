@@ -72,6 +72,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Cancel on disconnect: timeouts that survive faults](cancel-on-disconnect-timeouts.md)
 - [Roles and risk groups](roles-and-risk-groups.md)
 - [A credit limit across partitions](venue-wide-credit.md)
+- [Who gets unused credit](credit-allocation.md)
 - [Drop copy numbers](drop-copy.md)
 
 ## Sessions and protocols

@@ -31,4 +31,4 @@ The donor's log is the only record of a gift. Totals for each pair make a repeat
   firms with a credit limit. The books and their events are unchanged. An order that can trade above that value is [checked again first](bugs/trades_exceed_credit_limit.md).
 - **Toggling a limit** would forget trades and repeat the scan of the books, so a firm stays tracked.
 - **A reservation must outlast the retry.** At first `retry_after_us` followed `order_deadline`. With a deadline of 1 s the reservation had expired by the retry, a partition that was only low on credit had taken
-  the gift back, and the order was refused for ever. The hint is now 20 ms, and a reservation is kept from such partitions for a minute.
+  the gift back, and the order was refused for ever. The hint is now 20 ms, and such partitions get nothing of a [covered need](credit-allocation.md).

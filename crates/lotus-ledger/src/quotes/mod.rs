@@ -198,6 +198,7 @@ impl Ledger {
                 feed_message_count: (self.feed_number + 1 - first_feed_number) as u32,
             };
             self.send_report(origin.session, steps.wildcard, kind, step);
+            self.report_quote_shortage(origin, step.sink);
             return Ok(true);
         };
         charge_reductions(1);

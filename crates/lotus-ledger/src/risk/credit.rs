@@ -79,6 +79,9 @@ pub struct CreditAccount {
     /// All received shares minus all given ones.
     net_share: i128,
     peers: BTreeMap<PartitionId, PeerAccount>,
+    /// The orders and replaces since this replica loaded its state. No outcome depends on it.
+    #[serde(skip)]
+    pub(super) accepted_order_count: u64,
 }
 
 impl CreditAccount {
@@ -110,6 +113,9 @@ pub struct CreditTable {
     /// The value of one unit of the order that is being applied.
     #[serde(skip)]
     pub(super) pending_price: Option<Price>,
+    /// The value of the current mass quote's sides that lack only the partition's credit.
+    #[serde(skip)]
+    pub(super) uncovered_quote_value: u128,
 }
 
 impl CreditTable {
@@ -136,6 +142,11 @@ impl CreditTable {
     /// Returns the account of `scope`, if it has had an order or a transfer.
     pub fn find_account(&self, scope: RiskScope) -> Option<&CreditAccount> {
         self.accounts.get(&scope)
+    }
+
+    /// Returns a counter that changes with each accepted order or replace of `scope`.
+    pub fn get_accepted_order_count(&self, scope: RiskScope) -> u64 {
+        self.find_account(scope).map_or(0, |account| account.accepted_order_count)
     }
 
     /// Iterates over the accounts that follow `after_scope`.

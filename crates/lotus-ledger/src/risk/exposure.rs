@@ -24,6 +24,7 @@ pub(super) struct TrackedOrder {
 }
 
 /// A new order or a replace, before it reaches its book.
+#[derive(Clone, Copy)]
 pub(super) struct ValuedOrder {
     /// The highest price at which it can trade now.
     pub price: Price,
@@ -115,10 +116,12 @@ impl CreditTable {
         }
     }
 
-    fn insert_order(&mut self, key: OrderKey, order: TrackedOrder) {
+    /// `is_new` is true if a member's request has just entered or replaced it.
+    fn insert_order(&mut self, key: OrderKey, order: TrackedOrder, is_new: bool) {
         for scope in order.scope.iterate_enclosing() {
-            self.accounts.entry(scope).or_default().open_value +=
-                compute_value(order.price, order.open_quantity);
+            let account = self.accounts.entry(scope).or_default();
+            account.open_value += compute_value(order.price, order.open_quantity);
+            account.accepted_order_count += u64::from(is_new);
         }
         self.orders.insert(key, order);
     }
@@ -157,7 +160,7 @@ impl Ledger {
                             price,
                             open_quantity,
                         };
-                        controls.credit.insert_order((session, order_id, symbol), order);
+                        controls.credit.insert_order((session, order_id, symbol), order, true);
                     }
                     ReportKind::Replaced {
                         order_id, new_order_id, price, open_quantity, ..
@@ -167,7 +170,11 @@ impl Ledger {
                         {
                             let price = pending_price.take().unwrap_or(price);
                             let order = TrackedOrder { price, open_quantity, ..order };
-                            controls.credit.insert_order((session, new_order_id, symbol), order);
+                            controls.credit.insert_order(
+                                (session, new_order_id, symbol),
+                                order,
+                                true,
+                            );
                         }
                     }
                     ReportKind::Executed { order_id, price, quantity, open_quantity, .. } => {
@@ -179,7 +186,11 @@ impl Ledger {
                             *traded += compute_value(price, quantity);
                         }
                         if open_quantity.0 > 0 {
-                            credit.insert_order(key, TrackedOrder { open_quantity, ..order });
+                            credit.insert_order(
+                                key,
+                                TrackedOrder { open_quantity, ..order },
+                                false,
+                            );
                         }
                     }
                     ReportKind::Canceled { order_id, .. } => {
@@ -234,9 +245,11 @@ impl Ledger {
                         let (price, open_quantity) =
                             (order.price.max(order.options.terms.stop_price), order.open_quantity);
                         let key = (order.session, order.order_id, symbol);
-                        controls
-                            .credit
-                            .insert_order(key, TrackedOrder { scope, price, open_quantity });
+                        controls.credit.insert_order(
+                            key,
+                            TrackedOrder { scope, price, open_quantity },
+                            false,
+                        );
                     }
                 }
             })?;

@@ -44,8 +44,8 @@ pub(crate) struct RiskControls {
 /// Why an order must not reach its book.
 enum Violation {
     Rejected(RejectReason),
-    /// The partition's grant does not cover this exposure, but the scope's limit may.
-    Shortage(RiskScope, u128),
+    /// The partition's grant does not cover this order, but the limits may.
+    Shortage(ValuedOrder),
 }
 
 impl RiskControls {
@@ -162,8 +162,8 @@ impl Ledger {
         let order_count = self.sessions.get(session).map_or(0, |record| record.open_order_count);
         let result = step
             .read_book(instrument, |book| self.check_controls(origin, order_count, action, book))?;
-        let Err(Violation::Shortage(scope, exposure)) = result else { return Ok(false) };
-        step.sink.handle_credit_shortage(scope, exposure);
+        let Err(Violation::Shortage(order)) = result else { return Ok(false) };
+        self.report_shortage(origin, order.added_value, step.sink);
         step.sink.handle_credit_refusal(gateway, command);
         Ok(true)
     }
@@ -183,11 +183,37 @@ impl Ledger {
         Ok(result.map(drop).map_err(|violation| match violation {
             Violation::Rejected(reason) => reason,
             // One side of a quote cannot be refused, and nor can an order that has been admitted.
-            Violation::Shortage(scope, exposure) => {
-                step.sink.handle_credit_shortage(scope, exposure);
+            Violation::Shortage(order) => {
+                if action.names_quote_id() {
+                    // The rejection also removes the side's old quote.
+                    self.risk_controls.credit.uncovered_quote_value +=
+                        compute_value(order.price.min(Price::MAX), order.total_quantity);
+                } else {
+                    self.report_shortage(origin, order.added_value, step.sink);
+                }
                 RejectReason::TradedNotionalLimit
             }
         }))
+    }
+
+    /// Must follow the last entry of a mass quote.
+    #[inline]
+    pub(crate) fn report_quote_shortage(&mut self, origin: Origin, sink: &mut impl OutputSink) {
+        let value = std::mem::take(&mut self.risk_controls.credit.uncovered_quote_value);
+        if value > 0 {
+            self.report_shortage(origin, value, sink);
+        }
+    }
+
+    /// Tells `sink` the exposures that the limited scopes of `origin` need for `added_value`.
+    #[cold]
+    fn report_shortage(&self, origin: Origin, added_value: u128, sink: &mut impl OutputSink) {
+        let scopes = self.risk_controls.get_scope(origin.session, origin.firm).iterate_enclosing();
+        for scope in scopes.filter(|&scope| self.find_credit_limit(scope).is_some()) {
+            let account = self.get_credit().find_account(scope);
+            let exposure = account.map_or(0, CreditAccount::get_exposure) + added_value;
+            sink.handle_credit_shortage(scope, exposure);
+        }
     }
 
     /// Returns the price at which the order counts against credit, if its firm's is tracked.
@@ -240,7 +266,7 @@ impl Ledger {
                 {
                     return Err(Violation::Rejected(RejectReason::TradedNotionalLimit));
                 }
-                result = Err(Violation::Shortage(scope, exposure));
+                result = Err(Violation::Shortage(*order));
             }
         }
         result

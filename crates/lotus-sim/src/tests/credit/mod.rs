@@ -1,5 +1,7 @@
 //! A credit limit across three partitions, through failovers, cuts and a forced recovery.
 
+mod allocation;
+
 use super::generations::{add_other_partitions, lose_history, set_phase};
 use super::scenarios::{
     ROUND_TRIP, create_kill, create_order, find_violations, list_reports, run_script,
