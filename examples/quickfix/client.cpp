@@ -13,12 +13,18 @@
 #include <quickfix/Session.h>
 #include <quickfix/SessionSettings.h>
 #include <quickfix/SocketInitiator.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <condition_variable>
 #include <cstdlib>
 #include <iostream>
 #include <memory>
+#include <mutex>
 #include <sstream>
 #include <string>
 #include <thread>
@@ -42,6 +48,58 @@ bool isResetPending(const FIX::Message& message) {
     return message.getHeader().getField(FIX::FIELD::MsgSeqNum) == "1";
 }
 
+// QuickFIX starts LogonTimeout only after the TCP and TLS handshakes, which have no timeout. This
+// shuts down a socket whose handshakes take that long, so that QuickFIX tries the next gateway.
+class ConnectTimer {
+   public:
+    explicit ConnectTimer(std::chrono::seconds timeout) : timeout_(timeout) {}
+
+    ~ConnectTimer() {
+        isStopped_ = true;
+        replaceSocket(-1);
+        thread_.join();
+    }
+
+    // The duplicate stays valid if QuickFIX closes the socket meanwhile.
+    void startAttempt(int socket) { replaceSocket(dup(socket)); }
+    void endAttempt() { replaceSocket(-1); }
+
+   private:
+    using Clock = std::chrono::steady_clock;
+
+    void replaceSocket(int socket) {
+        const std::lock_guard<std::mutex> lock(mutex_);
+        if (socket_ >= 0) close(socket_);
+        socket_ = socket;
+        deadline_ = Clock::now() + timeout_;
+        change_.notify_one();
+    }
+
+    void enforceDeadlines() {
+        std::unique_lock<std::mutex> lock(mutex_);
+        while (!isStopped_) {
+            if (socket_ < 0) {
+                change_.wait(lock);
+            } else if (Clock::now() < deadline_) {
+                change_.wait_until(lock, Clock::time_point(deadline_));
+            } else {
+                shutdown(socket_, SHUT_RDWR);
+                close(std::exchange(socket_, -1));
+            }
+        }
+    }
+
+    const std::chrono::seconds timeout_;
+    std::mutex mutex_;
+    std::condition_variable change_;
+    int socket_ = -1;
+    Clock::time_point deadline_;
+    std::atomic<bool> isStopped_{false};
+    std::thread thread_{&ConnectTimer::enforceDeadlines, this};
+};
+
+std::unique_ptr<ConnectTimer> connectTimer;
+
 class Member : public FIX::NullApplication {
    public:
     explicit Member(std::string secret) : secret_(std::move(secret)) {}
@@ -59,6 +117,7 @@ class Member : public FIX::NullApplication {
 
     void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
         if (hasType(message, FIX::MsgType_Logon)) {
+            connectTimer->endAttempt();
             message.setField(FIX::Password(secret_));
             // QuickFIX restarts its numbers at StartTime without saying so.
             if (isResetPending(message)) message.setField(FIX::ResetSeqNumFlag(true));
@@ -205,6 +264,7 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
     RedactingStoreFactory store(settings);
     const auto initiator = createInitiator(member, store, settings);
     FIX::Session& session = *FIX::Session::lookupSession(*settings.getSessions().begin());
+    connectTimer = std::make_unique<ConnectTimer>(std::chrono::seconds(session.getLogonTimeout()));
     initiator->start();
     for (std::string line; std::getline(std::cin, line);) {
         try {
@@ -227,6 +287,12 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
 }
 
 }  // namespace
+
+// QuickFIX gives no access to its sockets, so this takes the place of the C library's function.
+extern "C" int connect(int socket, const sockaddr* address, socklen_t length) {
+    if (connectTimer && address->sa_family == AF_INET) connectTimer->startAttempt(socket);
+    return static_cast<int>(syscall(SYS_connect, socket, address, length));
+}
 
 int main(int argumentCount, char** arguments) {
     const char* secret = std::getenv("LOTUS_SECRET");
