@@ -1,6 +1,6 @@
 # A lost FIX request can get neither a report nor a refusal
 
-Status: fixed
+Status: open
 
 - **Found by** the review of the manual against the promises of 0.2.0.
 - **Symptom.** A resent request whose original was never journaled gets 380=0, so the member must not retry it. The manual promises a refusal.
@@ -10,5 +10,6 @@ Status: fixed
   [the first 4 minutes after the upgrade](first_reset_after_upgrade_withholds_refusals.md) and
   [1,024 requests with one `SendingTime`](copy_after_reset_refuses_filled_order.md). So has
   [a reset in the whole second of an executed request](whole_second_order_after_reset_has_unknown_outcome.md).
-- **Fix.** The promise changed, because no bounded checkpoint can refuse every lost request. A 380=0 now cites the partition's last report, follows it, and names any skipped range. A member that holds those reports knows the outcome and can retry ([design](../fix-recovery.md#what-a-dropped-copy-is-told)).
+- **Partial fix.** The promise changed, because no bounded checkpoint can refuse every lost request. A 380=0 now cites the partition's last report, follows it, and names any skipped range. A member that holds those reports knows the outcome and can retry ([design](../fix-recovery.md#what-a-dropped-copy-is-told)).
 - **Tests.** `names_the_skipped_reports_to_a_later_connection` in `crates/lotus-fix/tests/acceptor/recovery.rs`, and those named `cites_*` there and in `copies.rs`. The random model, the simulator and the fault check verify each such answer.
+  `known_issue_lost_fix_request_gets_no_refusal` in `crates/lotus-fix/tests/acceptor/known_issues.rs` expects the refusal that was first promised.

@@ -229,7 +229,7 @@ impl JournalModel {
             return Ok(());
         } else if self.quotes.get_trigger_id(applied.firm, symbol) != 0 {
             return Err(RejectReason::QuoteProtection);
-        } else if entry.is_crossed() {
+        } else if entry.rejects_both_sides(self.rules_version) {
             return Err(RejectReason::WouldTrade);
         }
         let action = match self.find_quote(applied.session, symbol, side) {

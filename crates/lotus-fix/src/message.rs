@@ -70,7 +70,8 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
         }
         _ => return skip_to_next_start(),
     };
-    let trailer_start = version.len() + length.len() + 2 + body_length;
+    let body_start = version.len() + length.len() + 2;
+    let trailer_start = body_start + body_length;
     let Some(frame) = bytes.get(..trailer_start + TRAILER_LENGTH) else { return Frame::Incomplete };
     if !frame[trailer_start - 1..].starts_with(b"\x0110=") || frame.last() != Some(&SOH) {
         return skip_to_next_start();
@@ -78,9 +79,24 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     // Skipping the whole frame keeps the work linear when frames are nested.
     let (content, trailer) = frame.split_at(trailer_start);
     match parse_checksum(&trailer[3..6]) == Some(compute_checksum(content)) {
-        true => Frame::Message(Message::decode(frame, content)),
+        true if content[body_start..].starts_with(b"35=") => {
+            Frame::Message(Message::decode(frame, content))
+        }
+        true => classify_misplaced_type(Message::decode(frame, content)),
         false => Frame::Garbled(frame.len()),
     }
+}
+
+/// FIX ignores a `message` whose `MsgType` is not its third field. A resend is rejected instead,
+/// because no later one would fill the gap.
+#[cold]
+fn classify_misplaced_type(mut message: Message<'_>) -> Frame<'_> {
+    if message.syntax_error.is_none() && !message.has_value(tag::POSS_DUP_FLAG, "Y") {
+        return Frame::Garbled(message.bytes.len());
+    }
+    let error = FieldError { tag: tag::MSG_TYPE, problem: FieldProblem::OutOfOrder };
+    message.syntax_error.get_or_insert(error);
+    Frame::Message(message)
 }
 
 /// Returns the fields up to `MsgSeqNum`. The remainder is then skipped as garbled, without a buffer.
@@ -139,6 +155,9 @@ pub enum FieldProblem {
     /// The field occurs twice.
     #[error("appears more than once")]
     Repeated,
+    /// `MsgType` is not the third field.
+    #[error("is not the third field")]
+    OutOfOrder,
 }
 
 impl FieldProblem {
@@ -155,6 +174,7 @@ impl FieldProblem {
             Self::WrongTime => 10,
             Self::UnknownType => 11,
             Self::Repeated => 13,
+            Self::OutOfOrder => 14,
         }
     }
 }

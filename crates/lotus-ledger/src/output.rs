@@ -116,9 +116,9 @@ impl RoutedReport {
     }
 
     /// Returns the state of the order that the report replaces, trades or cancels.
-    pub fn to_order_change(&self) -> Option<OrderChange> {
+    pub fn to_order_change(&self, rules_version: u16) -> Option<OrderChange> {
         let label = self.labels.as_ref().and_then(|labels| labels.order);
-        OrderChange::from_report(self.session, self.report.kind, label)
+        OrderChange::from_report(self.session, self.report.kind, label, rules_version)
     }
 
     /// Returns the report and its labels, without the routing.

@@ -196,6 +196,17 @@ pub enum FinalStatus {
     Expired,
 }
 
+/// A side with its marking as a short sale. The first two variants have the encoding of [`Side`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MarkedSide {
+    /// A purchase.
+    Buy,
+    /// A long sale, or any sale before rules version 5.
+    Sell,
+    /// A short sale.
+    SellShort(crate::ShortSale),
+}
+
 /// What a partition keeps for a labeled order that has recently left the book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedOrder {
@@ -204,7 +215,7 @@ pub struct FinishedOrder {
     /// See [`OrderLabel::entry_sequence`].
     pub entry_sequence: Sequence,
     /// Side of the order.
-    pub side: Side,
+    pub side: MarkedSide,
     /// Total quantity.
     pub quantity: Quantity,
     /// Quantity that has traded, also under earlier order ids.
@@ -223,6 +234,8 @@ pub enum TargetState {
     Finished(FinishedOrder),
     /// The order may have existed, but its state is not retained.
     Unknown,
+    /// Only for a break, from rules version 5: the order has expired.
+    Expired,
 }
 
 /// The labels that belong to one report.
@@ -232,7 +245,7 @@ pub struct ReportLabels {
     pub request: Option<RequestLabel>,
     /// The label of the order after the report.
     pub order: Option<OrderLabel>,
-    /// Only for a rejected cancel, replace or status request.
+    /// Only for a break, or a rejected cancel, replace or status request.
     pub target: TargetState,
     /// Whether a command of format 1 caused the report, which then keeps its id of that release.
     pub is_format_1: bool,

@@ -45,7 +45,8 @@ pub use fork::{Fork, GenerationId, GenerationList, SiteToken};
 pub use gateway::GatewayId;
 pub use label::{
     Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,
-    OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
+    MarkedSide, OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms,
+    TargetState,
 };
 pub use market::{
     Auction, BookControl, DayBoundary, SettingsChange, TradeBreak, TradingPhase, TradingRules,
@@ -83,5 +84,7 @@ pub use symbol::{
     ProductKey, Symbol,
 };
 pub use terms::{Capacity, OrderTerms, ShortSale};
-pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};
+pub use trade_break::{
+    BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange, OrderDetails,
+};
 pub use versions::{FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION};

@@ -82,6 +82,13 @@ impl QuoteEntry {
         self.bid_price >= self.offer_price && self.bid_quantity.0 > 0 && self.offer_quantity.0 > 0
     }
 
+    /// Returns whether both sides are rejected with `WouldTrade`. From rules version 5, an offer of 0 is
+    /// only an invalid price.
+    #[inline(always)]
+    pub fn rejects_both_sides(&self, rules_version: u16) -> bool {
+        self.is_crossed() && (self.offer_price.0 > 0 || rules_version < 5)
+    }
+
     /// Returns whether the offer must change first, so that the new bid does not meet the old offer.
     /// The new offer is then above the old bid too.
     #[inline(always)]

@@ -143,7 +143,19 @@ impl Symbol {
 
     /// Like [`FromStr`], but remembers a new long name only briefly, so that input cannot fill the memory.
     pub fn parse_untrusted(text: &str) -> Result<Self, ParseSymbolError> {
-        Self::parse_name(text, names::insert_recent_name)
+        Self::parse_and_classify(text).map(|(symbol, _)| symbol)
+    }
+
+    /// Returns the result of [`parse_untrusted`](Self::parse_untrusted), and whether `text` is a long name
+    /// that the process remembers only briefly.
+    #[inline]
+    pub fn parse_and_classify(text: &str) -> Result<(Self, bool), ParseSymbolError> {
+        let mut is_transient = false;
+        let symbol = Self::parse_name(text, |key, name| {
+            is_transient = true;
+            names::insert_recent_name(key, name)
+        })?;
+        Ok((symbol, is_transient))
     }
 
     /// Returns the key as `#` and 16 hexadecimal digits.
@@ -191,7 +203,7 @@ impl Symbol {
         })
     }
 
-    fn parse_name(text: &str, remember: fn(Self, Name)) -> Result<Self, ParseSymbolError> {
+    fn parse_name(text: &str, remember: impl FnOnce(Self, Name)) -> Result<Self, ParseSymbolError> {
         let mut bytes = [0; 8];
         if text.len() <= 8 && Self::is_valid_name(text) {
             bytes[..text.len()].copy_from_slice(text.as_bytes());

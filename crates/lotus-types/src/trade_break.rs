@@ -1,8 +1,8 @@
 //! The commands that break a trade. They are part of the journal format.
 
 use crate::{
-    AveragePrice, BrokenExecution, OrderId, OrderLabel, Quantity, ReportKind, Sequence, SessionId,
-    Symbol, Timestamp, TradeBreak,
+    AveragePrice, BrokenExecution, CancelReason, OrderId, OrderLabel, Quantity, ReportKind,
+    Sequence, SessionId, Symbol, Timestamp, TradeBreak,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -50,6 +50,41 @@ pub struct CrossTrade {
     pub quantity: crate::Quantity,
 }
 
+/// What a break's FIX report needs besides its [`BrokenExecution`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDetails", into = "StoredDetails")]
+pub struct OrderDetails {
+    /// The last label of the order.
+    pub label: Option<OrderLabel>,
+    /// Whether its cancel was an expiry. It is false before rules version 5.
+    pub is_expired: bool,
+}
+
+/// The encoding of [`OrderDetails`]. The first two variants have that of an `Option`, as in version 4.
+#[derive(Serialize, Deserialize)]
+enum StoredDetails {
+    Unlabeled,
+    Labeled(OrderLabel),
+    Expired(Option<OrderLabel>),
+}
+
+impl From<OrderDetails> for StoredDetails {
+    fn from(OrderDetails { label, is_expired }: OrderDetails) -> Self {
+        if is_expired { Self::Expired(label) } else { label.map_or(Self::Unlabeled, Self::Labeled) }
+    }
+}
+
+impl From<StoredDetails> for OrderDetails {
+    fn from(stored: StoredDetails) -> Self {
+        let (label, is_expired) = match stored {
+            StoredDetails::Unlabeled => (None, false),
+            StoredDetails::Labeled(label) => (Some(label), false),
+            StoredDetails::Expired(label) => (label, true),
+        };
+        Self { label, is_expired }
+    }
+}
+
 /// What one party to a broken trade is told.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BrokenSide {
@@ -57,8 +92,8 @@ pub struct BrokenSide {
     pub session: SessionId,
     /// The content of its report.
     pub execution: BrokenExecution,
-    /// The last label of its order.
-    pub label: Option<OrderLabel>,
+    /// The rest of its order's state.
+    pub details: OrderDetails,
 }
 
 impl BrokenSide {
@@ -77,7 +112,7 @@ impl BrokenSide {
             is_canceled,
             executed_quantity,
             average_price,
-            label,
+            details,
         } = *change;
         if self.is_open() && (self.session, self.execution.order_id) == (session, previous_order_id)
         {
@@ -89,7 +124,7 @@ impl BrokenSide {
                 average_price,
                 ..self.execution
             };
-            self.label = label;
+            self.details = details;
         }
     }
 }
@@ -104,7 +139,7 @@ pub struct OrderChange {
     is_canceled: bool,
     executed_quantity: Quantity,
     average_price: AveragePrice,
-    label: Option<OrderLabel>,
+    details: OrderDetails,
 }
 
 impl OrderChange {
@@ -113,6 +148,7 @@ impl OrderChange {
         session: SessionId,
         kind: ReportKind,
         label: Option<OrderLabel>,
+        rules_version: u16,
     ) -> Option<Self> {
         use ReportKind::{Canceled, Executed, Replaced};
         let (Replaced {
@@ -139,6 +175,8 @@ impl OrderChange {
         else {
             return None;
         };
+        let is_expired =
+            rules_version >= 5 && matches!(kind, Canceled { reason: CancelReason::Expired, .. });
         Some(Self {
             session,
             previous_order_id: order_id,
@@ -151,7 +189,33 @@ impl OrderChange {
             is_canceled: matches!(kind, Canceled { .. }),
             executed_quantity,
             average_price,
-            label,
+            details: OrderDetails { label, is_expired },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MarkedSide, Side};
+
+    #[test]
+    fn keeps_the_encodings_of_version_4() {
+        let label = OrderLabel {
+            client_order_id: "a".parse().unwrap(),
+            entry_sequence: Sequence(1),
+            price: None,
+            has_executed: true,
+            account: Default::default(),
+            terms: None,
+        };
+        for label in [None, Some(label)] {
+            let actual = postcard::to_stdvec(&OrderDetails { label, is_expired: false });
+            assert_eq!(actual, postcard::to_stdvec(&label));
+        }
+        assert_eq!(
+            postcard::to_stdvec(&[MarkedSide::Buy, MarkedSide::Sell]),
+            postcard::to_stdvec(&[Side::Buy, Side::Sell])
+        );
     }
 }

@@ -2,6 +2,7 @@
 
 use super::checkpoint::{Checkpoint, Confirmation};
 use super::copies::SubmittedRequests;
+use super::daily_restart::DailyRestart;
 use super::held_responses::HeldResponses;
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
@@ -13,6 +14,7 @@ use super::resend::{ResendQueue, copy_body, parse_stored_frame};
 use super::restatements::Restatements;
 use super::store::{StoreLink, StoredMessage};
 use super::summaries::Summaries;
+use super::unlisted_names::UnlistedNames;
 use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
@@ -66,6 +68,13 @@ pub(super) struct Application {
     /// The `outbound_number` that the member has last confirmed, which a rewind does not lower.
     pub confirmed_number: u32,
     pub confirmation: Confirmation,
+    /// The highest report numbers that the connection may confirm, indexed by partition. It is empty
+    /// until the member rejects a report.
+    pub max_confirmed_numbers: Vec<u64>,
+    /// Whether the member's `Logout` has followed a gap, whose gap fill can cover a `Reject`.
+    may_miss_reject: bool,
+    pub daily_restart: DailyRestart,
+    pub unlisted_names: UnlistedNames,
     request_ids: RequestIds,
     submitted_requests: SubmittedRequests,
     /// The last report sent, indexed by partition.
@@ -118,6 +127,10 @@ impl Application {
             has_new_position: true,
             confirmed_number: confirmed.outbound_number,
             confirmation: Confirmation::default(),
+            max_confirmed_numbers: Vec::new(),
+            may_miss_reject: false,
+            daily_restart: DailyRestart::new(&checkpoint, &logon),
+            unlisted_names: UnlistedNames::default(),
             request_ids: RequestIds::new(logon.number, logon.epoch),
             submitted_requests: SubmittedRequests::default(),
             report_numbers: confirmed.report_numbers.clone(),
@@ -230,10 +243,12 @@ impl Application {
                 if !text.is_empty() && self.clock.try_repeat_probe(now, sender.output.wall_time) {
                     self.send_clock_probe(sender);
                 }
-                let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
+                let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok();
+                let id = id.filter(|&id| id > 0 && !self.may_miss_reject);
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
+                    self.unlisted_names.drop_names_before(position.inbound_number);
                     self.confirmed_number = position.outbound_number;
                     self.checkpoint.omitted_requests.raise_to(self.confirmation.candidate_requests);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
@@ -248,21 +263,14 @@ impl Application {
             }
             LOGOUT => {
                 self.logout_deadline.get_or_insert(now + LOGOUT_TIMEOUT);
+                self.may_miss_reject |= received.number > sender.link.get_next_inbound();
                 let text =
                     message.get_field(tag::TEXT).unwrap_or("").strip_prefix(LOW_NUMBER_PREFIX);
                 let number = text.and_then(|rest| rest.split(' ').next()?.parse().ok());
                 self.expected_outbound = number.unwrap_or(0);
             }
-            // The engine has dropped a message that it got late, and goes on to answer newer ones.
-            REJECT
-                if received.number >= self.logon.number
-                    && message.has_value(tag::SESSION_REJECT_REASON, "10") =>
-            {
-                self.confirmation.restart();
-                let text = "the Reject says that a message was too old; the next Logon repeats the unconfirmed ones";
-                self.failure = Some(Disconnect::Violation(text.to_owned()));
-            }
-            LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
+            REJECT | BUSINESS_MESSAGE_REJECT => self.handle_member_reject(message, received.number),
+            LOGON => {}
             kind => {
                 self.checkpoint.has_replaces |=
                     kind == crate::message_type::ORDER_CANCEL_REPLACE_REQUEST;
@@ -356,6 +364,9 @@ impl Application {
             });
             return Ok(());
         };
+        if request.has_transient_name {
+            self.unlisted_names.add_names(message, number);
+        }
         let partition = symbol.map(|symbol| symbol.get_partition(self.partitions.len() as u16));
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
         let original_time =
@@ -366,6 +377,12 @@ impl Application {
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
         let is_possible_resend = message.get_flag(tag::POSS_RESEND)?;
+        if !request.invalid_symbols.is_empty() {
+            self.reject_invalid_symbols(sender, &request, original_time);
+            if request.quote_parts.is_empty() {
+                return Ok(());
+            }
+        }
         let rejection = request.create_rejection(message, self.logon.session, original_time);
         if let Some(frame) = rejection.as_ref().filter(|_| !request.has_valid_names) {
             let is_resend = number < self.logon.number;

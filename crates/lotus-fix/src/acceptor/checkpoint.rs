@@ -72,6 +72,13 @@ pub(super) struct Checkpoint {
     pub has_replaces: bool,
 }
 
+impl Logon {
+    /// Returns the UTC day, counted from 1970. An engine restarts its numbers by its own clock.
+    pub(super) fn get_day(&self) -> u64 {
+        self.sending_time.0 / DAY
+    }
+}
+
 impl Checkpoint {
     /// Returns the state from which `logon` resumes.
     pub fn decode(
@@ -79,8 +86,7 @@ impl Checkpoint {
         logon: &Logon,
         partition_count: u16,
     ) -> Result<Self, Disconnect> {
-        // An engine restarts its numbers by its own clock.
-        let today = logon.sending_time.0 / DAY;
+        let today = logon.get_day();
         let checkpoint = match bytes.strip_prefix(&FORMAT_PREFIX) {
             Some(fields) => postcard::from_bytes(fields),
             None if bytes.is_empty() => Ok(Self::new(today, vec![0; partition_count.into()])),

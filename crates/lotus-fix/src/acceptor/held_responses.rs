@@ -49,7 +49,9 @@ impl HeldResponses {
     pub fn try_hold_frame(&mut self, frame: &[u8]) -> bool {
         let message = parse_stored_frame(frame);
         let follows_reports = message.get_type() == ORDER_MASS_CANCEL_REPORT
-            || message.get_type() == MASS_QUOTE_ACKNOWLEDGEMENT
+            // The rejection of a side precedes the outcome, which can be a report.
+            || (message.get_type() == MASS_QUOTE_ACKNOWLEDGEMENT
+                && !message.has_value(tag::NO_QUOTE_SETS, "1"))
             || message.get_flag(tag::LAST_RPT_REQUESTED) == Ok(true)
             || message.get_field(tag::BUSINESS_REJECT_REASON) == Ok("0");
         if follows_reports {

@@ -3,12 +3,14 @@
 mod application;
 mod checkpoint;
 mod copies;
+mod daily_restart;
 mod field_rules;
 mod held_responses;
 mod in_doubt;
 mod legacy_checkpoint;
 mod logon;
 mod member_clock;
+mod member_rejects;
 mod outcomes;
 mod quotes;
 mod report_log;
@@ -21,6 +23,7 @@ mod responses;
 mod restatements;
 mod store;
 mod summaries;
+mod unlisted_names;
 mod unsupported;
 
 pub use checkpoint::StoredState;
@@ -38,6 +41,7 @@ use lotus_types::{
     Action, Fork, GenerationList, OrderId, PartitionId, Request, RequestId, RequestLabel, Symbol,
 };
 
+use member_rejects::limit_numbers;
 use std::collections::{BTreeMap, VecDeque};
 use store::{MessageStore, StoredMessage};
 
@@ -278,6 +282,7 @@ impl Acceptor {
         if !self.is_logged_on {
             return Ok(u64::MAX);
         }
+        self.application.poll_daily_restart(&mut self.link);
         self.application.in_doubt.release_copies(oldest_number, context.output.now);
         if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
             self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
@@ -352,6 +357,7 @@ impl Acceptor {
                 let mut report_numbers = report_numbers.clone();
                 summaries.limit_position(&mut report_numbers);
                 restatements.limit_position(&mut report_numbers);
+                limit_numbers(&mut report_numbers, &application.max_confirmed_numbers);
                 confirmation.start(now, next_inbound, report_numbers)
             }
             None => {}

@@ -1,11 +1,12 @@
 //! Passes the venue's reports and refusals to the member.
 
 use super::application::{Application, Delivery, PartitionProgress};
-use super::quotes::get_success_status;
+use super::quotes::{PENDING, get_success_status};
 use super::request_bounds::{RequestBounds, get_max_sending_time, get_request_time};
 use super::resend::parse_stored_frame;
 use super::responses::{Response, ResponseId, write_business_reject};
 use super::summaries::has_summary;
+use super::unlisted_names::SymbolText;
 use super::unsupported::convert_to_rejection;
 use super::{Acceptor, AcceptorContext, Sender};
 use crate::message_type::{
@@ -220,7 +221,14 @@ impl Application {
             true => ResponseId::Format1Report(report_id),
             false => ResponseId::Report(report_id, self.logon.session, generation_id),
         };
-        let response = Response { id, trade_generation_id, symbol, time: report.timestamp, labels };
+        let unlisted_name = self.unlisted_names.find_name(symbol);
+        let response = Response {
+            id,
+            trade_generation_id,
+            symbol: unlisted_name.as_deref().map_or(SymbolText::Key(symbol), SymbolText::Name),
+            time: report.timestamp,
+            labels,
+        };
         let delivery = Delivery { is_report: true, is_resend };
         let is_unlisted =
             matches!(report.kind, ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. });
@@ -237,6 +245,11 @@ impl Application {
                 if let ReportKind::OrderStatus { .. } = kind {
                     self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                         response.write_execution_report(writer, &kind);
+                    });
+                } else if let ReportKind::MassQuoteApplied { .. } = kind {
+                    // The summary waits for every part, so it can follow the fills of this one.
+                    self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
+                        response.write_quote_status(writer, request, PENDING);
                     });
                 }
                 if is_rewound {
@@ -256,12 +269,18 @@ impl Application {
                     response.write_mass_cancel_report(writer, request, canceled_count, true);
                 });
             }
-            (Some(request), ReportKind::Rejected { reason, .. }) => {
+            (Some(request), ReportKind::Rejected { order_id, reason, .. }) => {
                 let may_name_alias = self.has_lost_aliases
                     && request.kind == RequestKind::Cancel
-                    && reason == RejectReason::UnknownOrder
-                    && labels.target == TargetState::NeverEntered;
-                let target = if may_name_alias { TargetState::Unknown } else { labels.target };
+                    && reason == RejectReason::UnknownOrder;
+                // A quote has no `Accepted`, so its partition does not record that it has existed.
+                let may_name_quote = order_id.is_quote() && !is_unlisted;
+                let target = match labels.target {
+                    TargetState::NeverEntered if may_name_alias || may_name_quote => {
+                        TargetState::Unknown
+                    }
+                    target => target,
+                };
                 let response = Response { labels: &ReportLabels { target, ..*labels }, ..response };
                 self.send_response(
                     sender,

@@ -1,12 +1,17 @@
 //! Mass quotes, quote cancels and quote protection, with their responses.
 
+use super::Sender;
+use super::application::{Application, Delivery};
 use super::field_rules::find_unsupported_quote_tag;
 use super::requests::DecodedRequest;
-use super::responses::Response;
+use super::responses::{Response, ResponseId};
+use super::unlisted_names::{ParsedSymbol, SymbolText};
+use super::unsupported::check_echoed_lengths;
 use crate::{FieldError, FieldProblem, Message, ParseValue, Writer, message_type, tag};
 use lotus_types::{
     Account, Action, ClientOrderId, MAX_QUOTE_ENTRY_COUNT, Price, ProtectionAction, Quantity,
-    QuoteEntry, QuoteLimits, RejectReason, RequestKind, RequestLabel, Side, Symbol,
+    QuoteEntry, QuoteLimits, RejectReason, ReportLabels, RequestKind, RequestLabel, Side, Symbol,
+    Timestamp,
 };
 
 // Values of `QuoteStatus`.
@@ -15,6 +20,11 @@ const CANCELED_FOR_SYMBOL: u32 = 1;
 const CANCELED_ALL: u32 = 4;
 pub(super) const REJECTED: u32 = 5;
 const REMOVED_FROM_MARKET: u32 = 6;
+pub(super) const PENDING: u32 = 10;
+
+// These stand for a value that the venue cannot hold, so that the partition rejects its side.
+const INVALID_PRICE: Price = Price(0);
+const INVALID_QUANTITY: Quantity = Quantity(Quantity::MAX.0 + 1);
 
 /// Returns `None` unless `message` concerns quotes.
 pub(super) fn decode_quote_request(
@@ -22,10 +32,10 @@ pub(super) fn decode_quote_request(
     message_number: u32,
     partition_count: u16,
 ) -> Result<Option<DecodedRequest>, FieldError> {
-    let mut quote_parts = Vec::new();
+    let (mut quote_parts, mut symbols) = (Vec::new(), SymbolReader::default());
     let (kind, symbol, action, id_tag) = match message.get_type() {
         message_type::MASS_QUOTE => {
-            let entries = read_entries(message)?;
+            let entries = read_entries(message, &mut symbols)?;
             quote_parts = QuoteEntry::split_by_partition(&entries, partition_count);
             let symbol = match quote_parts[..] {
                 [(partition, _)] => Some(Symbol::create_wildcard(partition)),
@@ -36,7 +46,7 @@ pub(super) fn decode_quote_request(
         }
         message_type::QUOTE_CANCEL => {
             let (kind, symbol) = match message.get_field(tag::QUOTE_CANCEL_TYPE)? {
-                "1" => (RequestKind::CancelInstrumentQuotes, Some(message.get_field(tag::SYMBOL)?)),
+                "1" => (RequestKind::CancelInstrumentQuotes, symbols.read_field(message)?),
                 "4" => (RequestKind::CancelAllQuotes, None),
                 _ => return Err(create_error(tag::QUOTE_CANCEL_TYPE, FieldProblem::OutOfRange)),
             };
@@ -44,7 +54,7 @@ pub(super) fn decode_quote_request(
         }
         message_type::QUOTE_STATUS_REQUEST => {
             let action = Action::Protection(read_protection(message)?);
-            let symbol = Some(message.get_field(tag::SYMBOL)?);
+            let symbol = symbols.read_field(message)?;
             (RequestKind::QuoteProtection, symbol, action, tag::QUOTE_STATUS_REQ_ID)
         }
         _ => return Ok(None),
@@ -60,15 +70,49 @@ pub(super) fn decode_quote_request(
         original_client_order_id: ClientOrderId::new(),
         account: Account::new(),
     };
-    let (unsupported_field, has_valid_names) = (None, true);
+    let SymbolReader { has_transient_name, mut invalid_symbols } = symbols;
+    let mut unsupported_field = None;
+    if !invalid_symbols.is_empty() {
+        check_echoed_lengths(message)?;
+        if !matches!(kind, RequestKind::MassQuote(_)) {
+            unsupported_field = Some(create_error(tag::SYMBOL, FieldProblem::OutOfRange));
+            invalid_symbols.clear();
+        }
+    }
     Ok(Some(DecodedRequest {
         symbol,
         action,
         label,
         unsupported_field,
-        has_valid_names,
+        has_valid_names: unsupported_field.is_none(),
+        has_transient_name,
+        invalid_symbols,
         quote_parts,
     }))
+}
+
+/// Collects the fields of a [`DecodedRequest`] that describe its symbols.
+#[derive(Default)]
+struct SymbolReader {
+    has_transient_name: bool,
+    invalid_symbols: Vec<Box<str>>,
+}
+
+impl SymbolReader {
+    fn read_field(&mut self, message: &Message) -> Result<Option<Symbol>, FieldError> {
+        self.read_value(message.get_field::<&str>(tag::SYMBOL)?.as_bytes())
+    }
+
+    /// Returns `None` for a well-formed value that no instrument can have.
+    fn read_value(&mut self, bytes: &[u8]) -> Result<Option<Symbol>, FieldError> {
+        if let Ok(ParsedSymbol { symbol, is_transient }) = ParsedSymbol::parse_value(bytes) {
+            self.has_transient_name |= is_transient;
+            return Ok(Some(symbol));
+        }
+        let text = <&str>::parse_value(bytes).map_err(|it| create_error(tag::SYMBOL, it))?;
+        self.invalid_symbols.push(text.into());
+        Ok(None)
+    }
 }
 
 fn create_error(tag: u32, problem: FieldProblem) -> FieldError {
@@ -101,32 +145,39 @@ fn read_protection(message: &Message) -> Result<ProtectionAction, FieldError> {
     }
 }
 
-/// The fields of one entry. Index 0 is the bid.
+/// The fields of one entry. Index 0 is the bid. The inner `None` is a well-formed value that the venue
+/// cannot hold, which fails only its side or entry.
 #[derive(Default)]
 struct EntryFields {
-    symbol: Option<Symbol>,
-    prices: [Option<Price>; 2],
-    quantities: [Option<Quantity>; 2],
+    symbol: Option<Option<Symbol>>,
+    prices: [Option<Option<Price>>; 2],
+    quantities: [Option<Option<Quantity>>; 2],
 }
 
-/// Sets `field`. A well-formed value that the venue cannot hold becomes `invalid_value`, which the
-/// partition rejects for its entry alone.
-fn set_field<'a, T: ParseValue<'a>>(
-    field: &mut Option<T>,
-    bytes: &'a [u8],
-    invalid_value: Option<T>,
-) -> Result<(), FieldProblem> {
-    let value = T::parse_value(bytes).or_else(|problem| match problem {
-        FieldProblem::OutOfRange | FieldProblem::TooPrecise(_) => invalid_value.ok_or(problem),
-        _ => Err(problem),
-    })?;
+fn set_field<T>(field: &mut Option<T>, value: T) -> Result<(), FieldProblem> {
     field.replace(value).map_or(Ok(()), |_| Err(FieldProblem::Repeated))
 }
 
-fn read_entries(message: &Message) -> Result<Vec<QuoteEntry>, FieldError> {
+fn set_number<'a, T: ParseValue<'a>>(
+    field: &mut Option<Option<T>>,
+    bytes: &'a [u8],
+) -> Result<(), FieldProblem> {
+    match T::parse_value(bytes) {
+        Err(FieldProblem::OutOfRange | FieldProblem::TooPrecise(_)) => set_field(field, None),
+        result => set_field(field, Some(result?)),
+    }
+}
+
+/// Returns the entries whose symbols an instrument can have.
+fn read_entries(
+    message: &Message,
+    symbols: &mut SymbolReader,
+) -> Result<Vec<QuoteEntry>, FieldError> {
     let (mut entries, mut declared_count) = (Vec::<EntryFields>::new(), 0_u64);
+    let mut default_quantities = [None; 2];
     for (tag, value) in message.iterate_fields() {
-        let is_offer = usize::from(matches!(tag, tag::OFFER_PX | tag::OFFER_SIZE));
+        let is_offer =
+            usize::from(matches!(tag, tag::OFFER_PX | tag::OFFER_SIZE | tag::DEF_OFFER_SIZE));
         let result = match (tag, entries.last_mut()) {
             (_, _) if value.is_empty() => Err(FieldProblem::Empty),
             (tag::QUOTE_ENTRY_ID, _) => {
@@ -136,12 +187,15 @@ fn read_entries(message: &Message) -> Result<Vec<QuoteEntry>, FieldError> {
             (tag::NO_QUOTE_ENTRIES, _) => {
                 u32::parse_value(value).map(|count| declared_count += u64::from(count))
             }
-            (tag::SYMBOL, Some(entry)) => set_field(&mut entry.symbol, value, None),
+            (tag::SYMBOL, Some(entry)) => set_field(&mut entry.symbol, symbols.read_value(value)?),
             (tag::BID_PX | tag::OFFER_PX, Some(entry)) => {
-                set_field(&mut entry.prices[is_offer], value, Some(Price(0)))
+                set_number(&mut entry.prices[is_offer], value)
             }
             (tag::BID_SIZE | tag::OFFER_SIZE, Some(entry)) => {
-                set_field(&mut entry.quantities[is_offer], value, Some(Quantity(u64::MAX)))
+                set_number(&mut entry.quantities[is_offer], value)
+            }
+            (tag::DEF_BID_SIZE | tag::DEF_OFFER_SIZE, _) => {
+                set_number(&mut default_quantities[is_offer], value)
             }
             // An indicative quote must not trade.
             (tag::QUOTE_TYPE, _) if value != b"1" => Err(FieldProblem::Unsupported),
@@ -159,23 +213,62 @@ fn read_entries(message: &Message) -> Result<Vec<QuoteEntry>, FieldError> {
     } else if entries.is_empty() || declared_count != entries.len() as u64 {
         return Err(create_error(tag::NO_QUOTE_ENTRIES, FieldProblem::OutOfRange));
     }
-    let default_quantities: [Option<Quantity>; 2] =
-        [message.find_field(tag::DEF_BID_SIZE)?, message.find_field(tag::DEF_OFFER_SIZE)?];
     let convert_entry = |EntryFields { symbol, prices, quantities }| {
         let get_quantity = |index: usize, size_tag| match (prices[index], quantities[index]) {
-            (None | Some(Price(0)), None) => Ok(Quantity(0)),
+            (None | Some(Some(Price(0))), None) => Ok(Quantity(0)),
             (_, quantity) => (quantity.or(default_quantities[index]))
+                .map(|quantity| quantity.unwrap_or(INVALID_QUANTITY))
                 .ok_or(create_error(size_tag, FieldProblem::Missing)),
         };
-        Ok(QuoteEntry {
-            symbol: symbol.ok_or(create_error(tag::SYMBOL, FieldProblem::Missing))?,
-            bid_price: prices[0].unwrap_or(Price(0)),
-            bid_quantity: get_quantity(0, tag::BID_SIZE)?,
-            offer_price: prices[1].unwrap_or(Price(0)),
-            offer_quantity: get_quantity(1, tag::OFFER_SIZE)?,
-        })
+        let symbol = symbol.ok_or(create_error(tag::SYMBOL, FieldProblem::Missing))?;
+        let (bid_quantity, offer_quantity) =
+            (get_quantity(0, tag::BID_SIZE)?, get_quantity(1, tag::OFFER_SIZE)?);
+        let [bid_price, offer_price] = prices.map(|price| price.flatten().unwrap_or(INVALID_PRICE));
+        Ok(symbol.map(|symbol| QuoteEntry {
+            symbol,
+            bid_price,
+            bid_quantity,
+            offer_price,
+            offer_quantity,
+        }))
     };
-    entries.into_iter().map(convert_entry).collect()
+    entries.into_iter().map(convert_entry).filter_map(Result::transpose).collect()
+}
+
+impl Application {
+    /// Rejects both sides of each invalid symbol of a mass quote that was first sent at `time`, as a
+    /// partition does for an unlisted one. If there is no other entry, it also sends the outcome. These
+    /// responses depend only on `request`, so its resend gets the same ones.
+    #[cold]
+    pub fn reject_invalid_symbols(
+        &mut self,
+        sender: &mut Sender,
+        request: &DecodedRequest,
+        time: Timestamp,
+    ) {
+        let (label, labels) = (&request.label, ReportLabels::default());
+        let id_parts = (time.0 / 1000, label.message_number, self.logon.session);
+        let id = ResponseId::Request(id_parts.0, id_parts.1, id_parts.2);
+        let outcome = Response::without_report(id, time, &labels);
+        let is_resend = label.message_number < self.logon.number;
+        let header =
+            (message_type::MASS_QUOTE_ACKNOWLEDGEMENT, Delivery { is_report: false, is_resend });
+        let sides =
+            request.invalid_symbols.iter().flat_map(|name| [(name, Side::Buy), (name, Side::Sell)]);
+        for (index, (name, side)) in (0..).zip(sides) {
+            lotus_types::charge_reductions(4);
+            let id = ResponseId::RejectedSide(id_parts, index);
+            let response = Response { id, symbol: SymbolText::Name(name), ..outcome };
+            self.send_response(sender, header, |writer| {
+                response.write_entry_rejection(writer, label, (side, RejectReason::UnknownSymbol));
+            });
+        }
+        if request.quote_parts.is_empty() {
+            self.send_response(sender, header, |writer| {
+                outcome.write_quote_status(writer, label, ACCEPTED);
+            });
+        }
+    }
 }
 
 /// Returns the `QuoteStatus` of a request that has taken effect in every partition.

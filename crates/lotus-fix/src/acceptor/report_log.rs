@@ -51,6 +51,12 @@ impl ReportLog {
         (number >= self.first_number).then_some(reports)
     }
 
+    /// Returns the reports that the message `number` carries or follows, unless the log starts later.
+    pub fn iterate_message_reports(&self, number: u32) -> Option<impl Iterator<Item = ReportId>> {
+        let count = self.find_index(number + 1) - self.find_index(number);
+        Some(self.iterate_reports(number)?.take(count))
+    }
+
     fn find_index(&self, number: u32) -> usize {
         self.entries.partition_point(|&(entry_number, _)| entry_number < number)
     }

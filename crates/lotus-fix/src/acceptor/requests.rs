@@ -1,6 +1,7 @@
 //! Translates application messages into requests.
 
 use super::field_rules::find_unsupported_tag;
+use super::unlisted_names::ParsedSymbol;
 use super::unsupported::check_echoed_lengths;
 use crate::{FieldError, FieldProblem, Message, ParseValue, message_type, tag};
 use lotus_types::{
@@ -19,7 +20,11 @@ pub(super) struct DecodedRequest {
     pub unsupported_field: Option<FieldError>,
     /// Whether the scope, the symbol and the ids are ones that an executed request can have.
     pub has_valid_names: bool,
-    /// The entries of a mass quote.
+    /// Whether it has a long name that the process does not keep.
+    pub has_transient_name: bool,
+    /// Each `Symbol` of a mass quote that no instrument can have.
+    pub invalid_symbols: Vec<Box<str>>,
+    /// The other entries of a mass quote.
     pub quote_parts: Vec<(lotus_types::PartitionId, Vec<lotus_types::QuoteEntry>)>,
 }
 
@@ -59,7 +64,7 @@ pub(super) fn decode_request(
         return super::quotes::decode_quote_request(message, message_number, partition_count);
     };
     let id_tag = if kind.is_mass_status() { tag::MASS_STATUS_REQ_ID } else { tag::CL_ORD_ID };
-    let symbol = match kind.covers_all_partitions() {
+    let symbol: Option<ParsedSymbol> = match kind.covers_all_partitions() {
         true => None,
         false => reader.read_required(tag::SYMBOL)?,
     };
@@ -95,11 +100,13 @@ pub(super) fn decode_request(
         check_echoed_lengths(message)?;
     }
     Ok(Some(DecodedRequest {
-        symbol,
+        symbol: symbol.map(|parsed| parsed.symbol),
         action,
         label,
         unsupported_field,
         has_valid_names,
+        has_transient_name: symbol.is_some_and(|parsed| parsed.is_transient),
+        invalid_symbols: Vec::new(),
         quote_parts: Vec::new(),
     }))
 }

@@ -10,6 +10,7 @@
 //! are then written in steps. New messages wait in the link, so the member receives numbers in order.
 
 use super::application::Application;
+use super::member_rejects::limit_numbers;
 use super::restatements::find_changed_orders;
 use super::store::StoredMessage;
 use super::{Effect, Sender};
@@ -107,6 +108,7 @@ impl Answer {
 
 impl Application {
     pub fn queue_resend(&mut self, sender: &mut Sender, numbers: Range<u32>) {
+        self.detect_daily_restart(numbers.start);
         let requests = &mut self.resend_queue.requests;
         if let Some(queued) = requests.iter_mut().find(|queued| queued.start == numbers.start) {
             queued.end = queued.end.max(numbers.end);
@@ -225,9 +227,14 @@ impl Application {
 
     /// Postpones the answer for `numbers` until the lowered confirmed position is stored.
     fn await_lower_position(&mut self, numbers: Range<u32>) {
+        self.await_checkpoint();
+        self.resend_queue.requests.push_front(numbers);
+    }
+
+    /// Starts no answer until the confirmed position, which the caller has lowered, is stored.
+    pub fn await_checkpoint(&mut self) {
         (self.has_new_position, self.resend_queue.awaits_checkpoint) = (true, true);
         self.confirmation.restart();
-        self.resend_queue.requests.push_front(numbers);
     }
 
     /// Goes back to the latest known position before the message `first_number`, and returns its
@@ -240,9 +247,7 @@ impl Application {
             return first_number;
         }
         let confirmed = &self.checkpoint.confirmed;
-        for (current, &earlier) in self.report_numbers.iter_mut().zip(&confirmed.report_numbers) {
-            *current = earlier.min(*current);
-        }
+        limit_numbers(&mut self.report_numbers, &confirmed.report_numbers);
         confirmed.outbound_number
     }
 }

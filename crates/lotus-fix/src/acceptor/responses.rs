@@ -2,14 +2,15 @@
 //! FIX 4.4 dictionary, because a validating engine drops a message with any other.
 
 use super::requests::get_message_type;
+use super::unlisted_names::SymbolText;
 use super::unsupported::get_reject_reason;
 use crate::{
     FieldError, FieldProblem, FormatValue, ReportId, ValueBuffer, Writer, message_type, tag,
 };
 use lotus_types::{
     AveragePrice, BrokenExecution, CancelReason, FinalStatus, FinishedOrder, GenerationId,
-    Liquidity, OrderId, OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels,
-    RequestKind, RequestLabel, Sequence, SessionId, Side, Symbol, TargetState, Timestamp,
+    Liquidity, MarkedSide, OrderId, OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels,
+    RequestKind, RequestLabel, Sequence, SessionId, Side, TargetState, Timestamp,
 };
 use std::fmt::Display;
 use std::io::Write;
@@ -27,6 +28,8 @@ pub(super) enum ResponseId {
     Format1Report(ReportId),
     /// A time in microseconds or a hash, and the number of the request, for a response that is no single report.
     Request(u64, u32, SessionId),
+    /// The contents of `Request`, and the index of one of that request's rejected sides.
+    RejectedSide((u64, u32, SessionId), u32),
     /// The login epoch and the outbound number of a restatement, which answers no request.
     Restatement(u64, u32, SessionId),
 }
@@ -45,6 +48,9 @@ impl FormatValue for ResponseId {
                 buffer.extend(*b"RS");
                 ((epoch, number), session.0).format_value(buffer);
             }
+            Self::RejectedSide((time, number, session), index) => {
+                (Self::Request(time, number, session), index).format_value(buffer)
+            }
             Self::Request(epoch, number, session) => {
                 buffer.push(b'R');
                 ((epoch, number), session.0).format_value(buffer);
@@ -58,7 +64,7 @@ pub(super) struct Response<'a> {
     pub id: ResponseId,
     /// The generation of the trade that the report breaks, if it breaks one.
     pub trade_generation_id: GenerationId,
-    pub symbol: Symbol,
+    pub symbol: SymbolText<'a>,
     pub time: Timestamp,
     pub labels: &'a ReportLabels,
 }
@@ -82,7 +88,13 @@ impl OrderState {
     }
 }
 
-impl Response<'_> {
+impl<'a> Response<'a> {
+    /// Returns a response that the gateway writes itself, and that names no instrument.
+    pub fn without_report(id: ResponseId, time: Timestamp, labels: &'a ReportLabels) -> Self {
+        let (symbol, trade_generation_id) = (SymbolText::Name(""), GenerationId::NONE);
+        Self { id, trade_generation_id, symbol, time, labels }
+    }
+
     /// Writes the body of the `ExecutionReport` for a report about an order.
     pub fn write_execution_report(&self, writer: &mut Writer, kind: &ReportKind) {
         let execution = self.write_event(writer, kind);
@@ -174,7 +186,8 @@ impl Response<'_> {
                     (canceled_quantity.0, Some(get_cancel_status(reason)));
             }
             ReportKind::TradeBroken(execution) if execution.is_canceled => {
-                (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
+                let status = if self.labels.target == TargetState::Expired { "C" } else { "4" };
+                (removed_quantity, final_status) = (execution.remaining_quantity.0, Some(status));
             }
             ReportKind::OrderStatus {
                 price: limit,
@@ -251,6 +264,7 @@ impl Response<'_> {
                 FinalStatus::Canceled => "4",
                 FinalStatus::Expired => "C",
             },
+            (None, TargetState::Expired) => "C",
             (None, TargetState::Unknown) => return None,
         })
     }
@@ -301,8 +315,12 @@ impl Response<'_> {
         writer.put_optional(tag::SECONDARY_ORDER_ID, (kind == "I").then_some(self.id));
         writer.put_text(tag::EXEC_TYPE, kind);
         writer.put_text(tag::ORD_STATUS, status).put_value(tag::SYMBOL, self.symbol);
-        let short_sale =
-            self.labels.order.as_ref().and_then(|order| order.terms?.1.terms.short_sale);
+        let short_sale = match self.labels.target {
+            TargetState::Finished(FinishedOrder { side: MarkedSide::SellShort(it), .. }) => {
+                Some(it)
+            }
+            _ => self.labels.order.as_ref().and_then(|order| order.terms?.1.terms.short_sale),
+        };
         let new_order =
             self.labels.request.as_ref().filter(|it| matches!(it.kind, RequestKind::New(_)));
         match (short_sale, new_order.map(|request| request.original_client_order_id.as_str())) {
@@ -404,6 +422,7 @@ impl Response<'_> {
         let FinishedOrder { side, quantity, executed_quantity, average_price, .. } = order;
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
         writer.put_value(tag::ORDER_QTY, quantity);
+        let side = if side == MarkedSide::Buy { Side::Buy } else { Side::Sell };
         let unfilled = create_unfilled_state(OrderId(0), side, Quantity(0));
         self.write_state(
             writer,

@@ -13,7 +13,7 @@ use crate::message_type::{
 use crate::{ReportId, Writer};
 use lotus_types::{
     RefuseReason, RejectReason, Report, ReportKind, ReportLabels, RequestKind, RequestLabel,
-    Symbol, Timestamp,
+    Timestamp,
 };
 use std::collections::BTreeMap;
 
@@ -199,13 +199,8 @@ impl Application {
             return self.refuse_request(sender, request, refusal, is_resend);
         }
         let id = ResponseId::Request(time.0 / 1000, request.message_number, self.logon.session);
-        let response = Response {
-            id,
-            symbol: Symbol([0; 8]),
-            time,
-            labels: &ReportLabels::default(),
-            trade_generation_id: Default::default(),
-        };
+        let labels = ReportLabels::default();
+        let response = Response::without_report(id, time, &labels);
         if request.kind.is_mass_status() {
             return self.send_after_reports(sender, (EXECUTION_REPORT, is_resend), |writer| {
                 response.write_mass_status_end(writer, request, listed_count);

@@ -135,10 +135,13 @@ impl DecodedRequest {
                     writer.put_text(tag::TOTAL_AFFECTED_ORDERS, "0");
                 }
                 _ => {
-                    let (id_tag, code) = match kind.is_mass_status() {
-                        true => (tag::MASS_STATUS_REQ_ID, if is_unlisted { "2" } else { "0" }),
-                        false => (tag::CL_ORD_ID, "0"),
+                    let id_tag = match kind {
+                        ListInstrument | ListAll => tag::MASS_STATUS_REQ_ID,
+                        CancelInstrumentQuotes => tag::QUOTE_ID,
+                        QuoteProtection => tag::QUOTE_STATUS_REQ_ID,
+                        _ => tag::CL_ORD_ID,
                     };
+                    let code = if is_unlisted && id_tag != tag::CL_ORD_ID { "2" } else { "0" };
                     writer.put_value(tag::REF_SEQ_NUM, message_number);
                     writer.put_text(tag::REF_MSG_TYPE, message.get_type());
                     let name = get_text(id_tag).expect("a request without an id gets a Reject");

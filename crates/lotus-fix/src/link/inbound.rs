@@ -70,11 +70,13 @@ pub(super) struct Inbound {
     pub gap: Option<Gap>,
     /// The arrival of the last message passed on, which every higher number was sent after.
     last_arrival_time: u64,
+    /// The numbers that were passed on before `Link::rewind_inbound`.
+    processed_numbers: Range<u32>,
 }
 
 impl Inbound {
     pub fn new(next_number: u32) -> Self {
-        Self { next_number, gap: None, last_arrival_time: 0 }
+        Self { next_number, gap: None, last_arrival_time: 0, processed_numbers: 0..0 }
     }
 
     fn queue_message(&mut self, number: u32, frame: &[u8], arrival_time: u64) -> &mut Gap {
@@ -143,6 +145,16 @@ impl Link {
         Ok(())
     }
 
+    /// Requests the messages below `first_number`, at which the link has started. The later ones that
+    /// it has passed on are not passed on again.
+    pub(crate) fn rewind_inbound(&mut self, first_number: u32) {
+        let Inbound { next_number, gap, processed_numbers, .. } = &mut self.inbound;
+        let gap = gap.get_or_insert_default();
+        gap.highest_number = gap.highest_number.max(*next_number - 1);
+        (gap.request_time, gap.attempt_count) = (0, 0);
+        (*processed_numbers, *next_number) = (first_number..*next_number, 1);
+    }
+
     /// Returns the numbers that a `ResendRequest` asks for and that have been sent.
     pub fn get_resend_range(&self, request: &Message) -> Result<Range<u32>, FieldError> {
         let (first, last): (u32, u32) =
@@ -167,20 +179,21 @@ impl Link {
         let header = self.check_header(message, output.wall_time);
         if let Err(error) = header {
             self.send_reject(output, (message, number), error, &mut handler);
-            // After a correction of the peer's clock, every resend precedes its original. Ending the
-            // connection would leave the gap for the next one.
+            // A resend keeps the original's CompIDs, and precedes it after a correction of the peer's
+            // clock. Ending the connection would leave the gap for the next one.
             let fills_gap = || {
                 number >= expected
                     && self.inbound.gap.as_ref().is_some_and(|gap| number <= gap.highest_number)
                     && message.get_sending_time().is_ok_and(|it| is_recent(it, output.wall_time))
             };
-            if error.problem == FieldProblem::WrongCompId
-                || error.problem == FieldProblem::WrongTime && !fills_gap()
+            if matches!(error.problem, FieldProblem::WrongCompId | FieldProblem::WrongTime)
+                && !fills_gap()
             {
                 return Err(error.into());
             }
         }
         let is_duplicate = header == Ok(true);
+        let is_processed = number < expected || self.inbound.processed_numbers.contains(&number);
         let is_handled = match message.get_type() {
             _ if header.is_err() => true,
             SEQUENCE_RESET if message.get_flag(tag::GAP_FILL_FLAG) == Ok(false) => {
@@ -195,8 +208,8 @@ impl Link {
             LOGON if !is_duplicate => {
                 return Err(Disconnect::Violation("the session is already logged on".to_owned()));
             }
-            _ if number < expected && is_duplicate => true,
-            kind if number < expected && kind != LOGOUT => {
+            _ if is_processed && is_duplicate => true,
+            kind if is_processed && kind != LOGOUT => {
                 return Err(self.describe_low_number(number));
             }
             LOGOUT | RESEND_REQUEST if number != expected => {
@@ -247,7 +260,12 @@ impl Link {
     /// skipped, unless `discards_skipped_messages` is set: the peer expects their responses.
     pub(crate) fn drain_queue(&mut self, output: &mut Output, handler: &mut impl Handler) {
         let mut drained_count = 0;
-        while let Inbound { gap: Some(gap), next_number, last_arrival_time } = &mut self.inbound {
+        while let Inbound { gap: Some(gap), next_number, last_arrival_time, processed_numbers } =
+            &mut self.inbound
+        {
+            if processed_numbers.contains(next_number) {
+                *next_number = processed_numbers.end;
+            }
             if gap.attempt_count > 0 {
                 let is_range_complete = (1..*next_number).contains(&gap.requested_end);
                 let delay = if is_range_complete { 0 } else { RESEND_INTERVAL };

@@ -5,7 +5,7 @@ mod inbound;
 
 pub use inbound::{Handler, Received};
 
-use crate::{FieldError, Message, SECOND, Writer, message_type, tag};
+use crate::{FieldError, FieldProblem, Message, SECOND, Writer, message_type, tag};
 use arrayvec::ArrayString;
 use inbound::Inbound;
 use lotus_types::Timestamp;
@@ -247,7 +247,8 @@ impl Link {
         handler: &mut impl Handler,
     ) {
         let frame = self.send_message(output, message_type::REJECT, |writer| {
-            writer.put_value(tag::REF_SEQ_NUM, number).put_value(tag::REF_TAG_ID, error.tag);
+            let faulty_tag = (error.problem != FieldProblem::InvalidNextTag).then_some(error.tag);
+            writer.put_value(tag::REF_SEQ_NUM, number).put_optional(tag::REF_TAG_ID, faulty_tag);
             if (1..=MAX_ECHOED_TYPE_LENGTH).contains(&message.get_type().len()) {
                 writer.put_text(tag::REF_MSG_TYPE, message.get_type());
             }

@@ -296,7 +296,7 @@ fn answers_a_resent_mass_quote_by_the_parts_that_were_journaled() {
         });
         gateway.complete_replay((part_count > 0).into());
 
-        gateway.expect_messages(&[expected]);
+        gateway.expect_messages(&[vec!["35=b|117=q|297=10"; part_count], vec![expected]].concat());
         assert_eq!(gateway.take_requests(), []);
     }
 }

@@ -55,9 +55,9 @@ fn rejects_an_invalid_message_and_continues() {
         (format!("{order}|354=999|355=a"), "371=354|373=6"),
         (format!("{order}|354=x|355=a"), "371=354|373=6"),
         (format!("{order}|354=|355=a"), "371=354|373=6"),
-        (format!("{order}|58=a|b"), "371=58|373=0"),
-        (format!("{order}|x=1"), "371=44|373=0"),
-        (format!("{order}|"), "371=44|373=0"),
+        (format!("{order}|58=a|b"), "373=0"),
+        (format!("{order}|x=1"), "373=0"),
+        (format!("{order}|"), "373=0"),
         (order.replace("|34=", "|90=1|91=ab|34="), "371=90|373=6"),
         (order.replace("35=D", "35="), "371=35|373=4"),
         (order.replace("35=D", "35=é"), "371=35|373=6"),
@@ -444,4 +444,45 @@ fn compares_a_logon_of_the_same_whole_second_only_with_the_previous_number() {
         gateway.log_on(&format!("34={number}|52=20270115-08:00:02"));
         assert!(gateway.take_messages()[0].contains(expected), "Logon {number}");
     }
+}
+
+#[test]
+fn names_no_valid_tag_in_the_reject_of_an_invalid_one() {
+    let mut gateway = Gateway::start();
+
+    gateway.send("35=0|34=2|-1=x");
+
+    let message = &gateway.take_messages()[0];
+    assert!(message.contains("|373=0|") && !message.contains("|371="), "{message}");
+    assert!(message.contains("|58=tag 34 is followed by a field without a valid tag|"));
+}
+
+#[test]
+fn ignores_a_message_whose_third_field_is_not_its_type_and_rejects_its_resend() {
+    let mut gateway = Gateway::start();
+    let misplaced = create_order(2, "a").replace("35=D|34=2", "34=2|35=D");
+
+    gateway.send(&misplaced);
+    gateway.expect_messages(&[]);
+    gateway.send(&create_order(3, "b"));
+    gateway.resend(&misplaced);
+
+    gateway.expect_messages(&["35=2|7=2", "35=3|45=2|371=35|373=14"]);
+    assert_eq!(take_names(&mut gateway), ["b"]);
+}
+
+#[test]
+fn closes_a_gap_with_the_resend_of_a_message_whose_comp_id_was_wrong() {
+    let mut gateway = Gateway::start();
+    let order = format!("{}|56=OTHER", create_order(2, "a"));
+    gateway.send(&order);
+    gateway.log_on("34=3");
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend(&order);
+    gateway.send(&create_order(4, "b"));
+
+    gateway.expect_messages(&["35=3|45=2|373=9"]);
+    assert_eq!(take_names(&mut gateway), ["b"]);
 }

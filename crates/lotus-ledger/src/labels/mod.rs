@@ -182,12 +182,11 @@ impl LabelTable {
             }
             _ => {
                 let alias = request.and_then(|request| self.find_alias(session, report, &request));
-                let capacity = recent_orders::get_capacity(self.rules_version);
                 self.recent_orders.handle_report(
                     session,
                     report,
                     (order.as_ref(), alias),
-                    capacity,
+                    self.rules_version,
                 );
             }
         }

@@ -2,8 +2,8 @@
 
 use crate::copy_on_write::SharedMap;
 use lotus_types::{
-    CancelReason, FinalStatus, FinishedOrder, OrderId, OrderLabel, Quantity, Report, ReportKind,
-    SessionId, Symbol, TargetState,
+    CancelReason, FinalStatus, FinishedOrder, MarkedSide, OrderId, OrderLabel, Quantity, Report,
+    ReportKind, SessionId, Side, Symbol, TargetState,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ const CAPACITY: usize = 128;
 const PARTITION_CAPACITY: usize = 1 << 18;
 
 /// Returns the entries that a session may have. In format 3 a canceled order takes two.
-pub(super) fn get_capacity(rules_version: u16) -> usize {
+fn get_capacity(rules_version: u16) -> usize {
     if rules_version >= 3 { 2 * CAPACITY } else { CAPACITY }
 }
 
@@ -56,11 +56,11 @@ impl RecentOrderTable {
         session: SessionId,
         report: &Report,
         (label, alias): (Option<&OrderLabel>, Option<OrderId>),
-        capacity: usize,
+        rules_version: u16,
     ) {
         let Some(orders) = self.sessions.get_mut(&session) else { return };
-        let old_count = orders.entries.len();
-        orders.handle_report(report, label, alias);
+        let (old_count, capacity) = (orders.entries.len(), get_capacity(rules_version));
+        orders.handle_report(report, (label, alias), rules_version);
         if let Some(excess_count @ 1..) = orders.entries.len().checked_sub(capacity) {
             orders.entries.drain(..excess_count);
             orders.entries.shrink_to(capacity + 2);
@@ -99,10 +99,14 @@ impl RecentOrders {
     fn handle_report(
         &mut self,
         report: &Report,
-        label: Option<&OrderLabel>,
-        alias: Option<OrderId>,
+        (label, alias): (Option<&OrderLabel>, Option<OrderId>),
+        rules_version: u16,
     ) {
         if let ReportKind::Replaced { order_id, new_order_id, .. } = report.kind {
+            // Such a replace, like the reduction of a quote, neither ends nor creates an id.
+            if order_id == new_order_id && rules_version >= 5 {
+                return;
+            }
             self.entries.push_back(((order_id, report.symbol), Resolution::Renamed(new_order_id)));
         }
         let entry = match (report.kind, label) {
@@ -111,7 +115,7 @@ impl RecentOrders {
                 | ReportKind::Replaced { new_order_id: order_id, .. },
                 None,
             ) => Some((order_id, TargetState::Unknown)),
-            (kind, label) => label.and_then(|label| find_final_state(kind, label)),
+            (kind, label) => label.and_then(|label| find_final_state(kind, label, rules_version)),
         };
         if let Some((order_id, state)) = entry {
             self.entries.push_back(((order_id, report.symbol), Resolution::Final(state)));
@@ -146,7 +150,11 @@ impl RecentOrders {
     }
 }
 
-fn find_final_state(kind: ReportKind, label: &OrderLabel) -> Option<(OrderId, TargetState)> {
+fn find_final_state(
+    kind: ReportKind,
+    label: &OrderLabel,
+    rules_version: u16,
+) -> Option<(OrderId, TargetState)> {
     use ReportKind::{Canceled, Executed};
     let (Executed {
         order_id,
@@ -172,6 +180,11 @@ fn find_final_state(kind: ReportKind, label: &OrderLabel) -> Option<(OrderId, Ta
         Canceled { .. } => FinalStatus::Canceled,
         _ => FinalStatus::Filled,
     };
+    let side = match (side, label.terms.and_then(|(_, options)| options.terms.short_sale)) {
+        (Side::Buy, _) => MarkedSide::Buy,
+        (Side::Sell, Some(short_sale)) if rules_version >= 5 => MarkedSide::SellShort(short_sale),
+        (Side::Sell, _) => MarkedSide::Sell,
+    };
     let (entry_sequence, quantity) =
         (label.entry_sequence, Quantity(executed_quantity.0 + remainder.0));
     let order =
@@ -182,7 +195,7 @@ fn find_final_state(kind: ReportKind, label: &OrderLabel) -> Option<(OrderId, Ta
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{OrderOptions, RequestId, Sequence, Side, TimeInForce, Timestamp};
+    use lotus_types::{OrderOptions, RequestId, Sequence, TimeInForce, Timestamp};
 
     #[test]
     fn bounds_the_entries_of_a_partition_and_keeps_those_of_a_busy_session() {
@@ -202,7 +215,7 @@ mod tests {
                 };
                 let report = Report { number, timestamp: Timestamp(0), symbol, kind };
                 table.insert_session(session, number == 1);
-                table.handle_report(session, &report, (None, None), CAPACITY);
+                table.handle_report(session, &report, (None, None), 2);
             }
         }
 

@@ -7,7 +7,7 @@ use super::ProtectionCommand;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
     BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, ProtectionEvent,
-    ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, Timestamp,
+    ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, TargetState, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -44,7 +44,7 @@ pub(crate) struct Recording {
 }
 
 impl Recording {
-    fn add_report(&mut self, routed: &RoutedReport) {
+    fn add_report(&mut self, routed: &RoutedReport, rules_version: u16) {
         let (ReportKind::Replaced { sequence, .. }
         | ReportKind::Executed { sequence, .. }
         | ReportKind::Canceled { sequence, .. }) = routed.report.kind
@@ -60,7 +60,8 @@ impl Recording {
             {
                 self.start_sequence = oldest_sequence;
             }
-            self.changes.extend(routed.to_order_change().map(|change| (sequence, change)));
+            self.changes
+                .extend(routed.to_order_change(rules_version).map(|change| (sequence, change)));
         }
     }
 }
@@ -68,13 +69,14 @@ impl Recording {
 /// Adds the reports of book events to the recordings of their instrument.
 struct RecordingSink<'a, S> {
     recordings: &'a mut [Recording],
+    rules_version: u16,
     sink: &'a mut S,
 }
 
 impl<S: OutputSink> OutputSink for RecordingSink<'_, S> {
     fn handle_report(&mut self, routed: &RoutedReport) {
         (self.recordings.iter_mut().filter(|recording| recording.symbol == routed.report.symbol))
-            .for_each(|recording| recording.add_report(routed));
+            .for_each(|recording| recording.add_report(routed, self.rules_version));
         self.sink.handle_report(routed);
     }
 
@@ -126,7 +128,8 @@ impl Ledger {
         recordings.retain(|recording| {
             timestamp < recording.end_time && !(voids_replays && recording.symbol == symbol)
         });
-        let mut sink = RecordingSink { recordings: &mut recordings, sink };
+        let mut sink =
+            RecordingSink { recordings: &mut recordings, rules_version: self.rules_version, sink };
         self.send_events(symbol, request_id, timestamp, &mut sink);
         self.breaks.recordings = recordings;
     }
@@ -278,13 +281,19 @@ impl Ledger {
         is_format_1_trade: bool,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        for BrokenSide { session, execution, label } in sides {
+        for BrokenSide { session, execution, details } in sides {
             step.sink.handle_protection(
                 step.timestamp,
                 ProtectionEvent::BrokenSide(symbol, session, execution),
             );
             let kind = ReportKind::TradeBroken(execution);
-            let labels = ReportLabels { order: label, is_format_1_trade, ..Default::default() };
+            let target = if details.is_expired { TargetState::Expired } else { Default::default() };
+            let labels = ReportLabels {
+                order: details.label,
+                target,
+                is_format_1_trade,
+                ..Default::default()
+            };
             let mut sink = LabelingSink { labels, sink: step.sink };
             self.sessions.send_report(session, step.timestamp, symbol, kind, &mut sink);
         }

@@ -292,7 +292,9 @@ impl Ledger {
         })?;
         let rejection = match self.quotes.is_triggered(target.origin.firm, target.symbol) {
             true => Some(RejectReason::QuoteProtection),
-            false => entry.is_crossed().then_some(RejectReason::WouldTrade),
+            false => {
+                entry.rejects_both_sides(self.rules_version).then_some(RejectReason::WouldTrade)
+            }
         };
         let is_offer_first =
             quotes[Side::Sell as usize].is_some_and(|offer| entry.is_offer_first(offer.price));

@@ -841,3 +841,22 @@ fn shows_no_report_to_a_connection_whose_login_was_revoked_while_its_gateway_was
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "380=1")]
+fn known_issue_live_reset_ends_aliases() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.expect_message(simulation, "150=0|11=a")?;
+        connection.send_request(simulation, "G", 3, "11=b|41=a|38=9|99=1");
+        connection.expect_message(simulation, "35=9|11=b")?;
+        let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+        connection.send_message(simulation, "A", 1, &fields);
+        connection.expect_message(simulation, "35=A|141=Y")?;
+
+        connection.send_request(simulation, "F", 2, "11=c|41=b");
+
+        connection.expect_message(simulation, "150=4|11=c")
+    });
+}

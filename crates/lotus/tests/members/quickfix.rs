@@ -1,6 +1,7 @@
 //! Stock QuickFIX, which validates every message against its stock dictionary.
 
 mod broken_trades;
+mod failover;
 mod order_states;
 mod quotes;
 mod refusals;
@@ -202,6 +203,8 @@ fn triggers_a_short_stop_and_applies_a_minimum_quantity_and_self_trade_groups() 
     fix.expect_message(&format!("150=D|11=a|39=0|378=8|636=Y|{stop}"));
     fix.expect_message("150=F|11=b|32=4");
     fix.expect_message(&format!("150=F|11=a|39=2|31=100|{stop}"));
+    fix.exchange_messages("35=H|11=a|55=AAPL|54=5", "150=I|39=2|54=5");
+    fix.exchange_messages("35=H|11=d|55=AAPL|54=2", "150=I|39=2|54=6");
     fix.exchange_messages("35=D|11=e|55=AAPL|54=2|38=1|40=2|44=100|2362=2|2964=2", "150=0");
     fix.expect_message("150=4|11=b|58=SelfTrade");
 }

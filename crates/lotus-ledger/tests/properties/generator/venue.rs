@@ -324,7 +324,7 @@ impl Generator {
                     self.trades.last_mut().unwrap().sides.push(BrokenSide {
                         session: routed.session,
                         execution,
-                        label: None,
+                        details: lotus_types::OrderDetails { label: None, is_expired: false },
                     });
                 }
                 ReportKind::QuoteProtectionState { trigger_id: trigger_id @ 1.., .. } => {

@@ -153,7 +153,7 @@ impl OutputSink for TradeFollower {
         if routed.report.symbol != self.symbol {
             return;
         }
-        if let Some(change) = routed.to_order_change() {
+        if let Some(change) = routed.to_order_change(self.rules_version) {
             self.sides.iter_mut().for_each(|side| side.apply_change(&change));
         }
         if let ReportKind::TradeBroken(execution) = &routed.report.kind {
@@ -203,7 +203,8 @@ impl OutputSink for TradeFollower {
             };
             let labels = routed.labels.as_deref().copied().unwrap_or_default();
             self.is_format_1_trade = labels.is_format_1;
-            self.sides.push(BrokenSide { session: routed.session, execution, label: labels.order });
+            let details = lotus_types::OrderDetails { label: labels.order, is_expired: false };
+            self.sides.push(BrokenSide { session: routed.session, execution, details });
         }
     }
 

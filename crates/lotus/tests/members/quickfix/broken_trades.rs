@@ -185,3 +185,19 @@ fn completes_a_break_whose_leader_is_killed_or_paused_before_it_answers() {
         venue.cluster.kill_nodes(&[leader]).unwrap();
     }
 }
+
+#[test]
+fn keeps_an_expired_order_expired_in_the_report_of_a_break() {
+    let venue = Venue::start();
+    let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));
+    venue.run_steps(&[("admin reference-price AAPL 100", 0, ""), ("admin phase pre-open", 0, "")]);
+    fix.exchange_messages("35=D|11=a|55=AAPL|54=1|38=10|40=2|44=100|59=2", "150=0");
+    submit_action(&mut seller, create_order(1, Side::Sell, 4, "100"));
+    venue.run_command("admin phase continuous", 0);
+    let fill = fix.expect_message("150=F|11=a");
+    fix.expect_message("150=C|39=C");
+
+    venue.run_operator_command(&format!("admin break-trade AAPL {}", fill[&527]), 0);
+
+    fix.expect_message("150=H|11=a|39=C|38=10|14=4|151=0");
+}

@@ -2,7 +2,7 @@
 
 use super::QuickFix;
 use crate::venue::*;
-use lotus_types::Side;
+use lotus_types::{Side, Symbol};
 
 #[test]
 fn quotes_through_a_trigger_of_the_protection_and_a_failover() {
@@ -46,4 +46,47 @@ fn quotes_through_a_trigger_of_the_protection_and_a_failover() {
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
     assert_eq!(canceled_sides, ["54=1|38=9", "54=2|38=9"]);
+}
+
+#[test]
+fn retains_a_finished_order_through_many_reductions_of_a_traded_quote() {
+    let venue = Venue::start();
+    let (mut fix, mut taker) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));
+    let format_bid = |size| format!("35=i|117=q|296=1|302=s|295=1|299=e|55=AAPL|132=99|134={size}");
+    fix.exchange_messages("35=D|11=a|55=AAPL|54=1|38=1|40=2|44=100", "150=0");
+    fix.exchange_messages(&format_bid(1000), "297=0");
+    submit_action(&mut taker, create_order(1, Side::Sell, 2, "99"));
+    fix.expect_message("150=F|11=a|39=2");
+    fix.expect_message("150=F|151=999");
+
+    for size in (700..828).rev() {
+        fix.exchange_messages(&format_bid(size), "150=5");
+        fix.expect_message("297=0");
+    }
+
+    fix.exchange_messages("35=H|11=a|55=AAPL|54=1", "150=I|39=2");
+}
+
+#[test]
+fn follows_a_quote_across_partitions_with_an_invalid_symbol_and_an_invalid_offer() {
+    let mut symbols = ["AAPL", "MSFT", "IBM", "F", "T"].map(|it| it.parse::<Symbol>().unwrap());
+    symbols.sort_by_key(|symbol| symbol.get_partition(PARTITION_COUNT));
+    let venue = Venue::start_with(&symbols, |_| {});
+    let (mut fix, [first, .., last]) = (QuickFix::log_on(&venue), symbols);
+
+    fix.0.write_line(&format!(
+        "35=i|117=q|293=9|294=9|296=1|302=s|295=3|299=a|55={first}|132=99|133=100.00001|\
+         299=b|55=.X|132=1|299=c|55={last}|132=99"
+    ));
+
+    fix.expect_message("297=5|55=.X|134=0|368=1");
+    fix.expect_message("297=5|55=.X|135=0|368=1");
+    let messages = [(); 3].map(|()| fix.expect_message("35=b|117=q"));
+    let rejection = messages.iter().find(|message| message[&297] == "5").unwrap();
+    assert_eq!(
+        [&rejection[&55], &rejection[&135], &rejection[&368]],
+        [&first.to_string(), "0", "8"]
+    );
+    assert_eq!(messages.iter().filter(|message| message[&297] == "10").count(), 2);
+    fix.expect_message("35=b|117=q|297=0");
 }
