@@ -21,8 +21,7 @@ The `GatewayHub` holds only what a member could otherwise multiply, or would see
 Each shard announces its own leases. If the node's presence process did, it would renew those of a stalled shard for good, and would take a close that the stall
 has caused for the member's own.
 
-**A firm's window still counts at each shard**, so a firm with sessions on three shards may have three times as many requests in flight. Each window shrinks when responses
-are slow. Dividing the bound was built as part of the [credit](admission-credit.md), which was not adopted.
+**The shards at which a firm has a connection divide its window equally.**
 
 ## Options
 

@@ -11,3 +11,7 @@ Status: fixed
   Intervals between logins would be too lenient: a FIX logon attaches before its client learns of it.
 - **Tests:** `counts_a_grace_period_from_the_close_only_for_an_attach_that_is_logged_while_offline` plants early cancels, and
   `counts_the_grace_period_from_a_close_that_precedes_its_logged_attach` runs the two seeds.
+
+Counting the grace period from a late attach was considered again, and rejected. The promise counts from the close, so the venue would then cancel late, and a partition that
+[returns from an outage](returning_partition_trades_disconnected_orders.md) would trade those orders. The case in which the connection is still open
+[was a bug of the venue](slow_disks_cancel_connected_sessions_orders.md).

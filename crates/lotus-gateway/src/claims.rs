@@ -46,6 +46,13 @@ fn find_claim_stream(route: Route) -> Option<Stream> {
     route.get_current_stream().filter(|_| route.timeout_count == 0)
 }
 
+/// Iterates over the last of `positions` for each partition, which is the one that counts.
+pub(super) fn select_last_positions(
+    positions: &[PartitionPosition],
+) -> impl Iterator<Item = PartitionPosition> {
+    BTreeMap::from_iter(positions.iter().map(|it| (it.partition, *it))).into_values()
+}
+
 impl ClaimCheck {
     fn send_to_open_streams(&mut self) {
         let &mut Self { ref gateway, session, token, ref mut unsent, .. } = self;
@@ -122,20 +129,17 @@ impl Session {
         session: SessionId,
         positions: &[PartitionPosition],
         context: &mut Context<Self>,
-    ) -> Result<Option<ClaimCheck>, Logout> {
+    ) -> Option<ClaimCheck> {
         let gateway = self.gateway.clone();
-        let find_stream = |position: &PartitionPosition| {
+        let find_stream = |position: PartitionPosition| {
             let stream =
                 find_claim_stream(gateway.routes[usize::from(position.partition.0)].get())?;
-            (position.last_report_number > 0).then_some((*position, stream))
+            (position.last_report_number > 0).then_some((position, stream))
         };
-        let claims: Vec<_> =
-            positions.iter().filter_map(find_stream).take(gateway.routes.len()).collect();
+        let claims: Vec<_> = select_last_positions(positions).filter_map(find_stream).collect();
         if claims.is_empty() || gateway.should_move_clients() {
-            return Ok(None);
+            return None;
         }
-        // A refusal is journaled.
-        gateway.hub.get_session_buckets(session).admit_login(session, context.get_time())?;
         self.connection.socket.set_authenticated(session.0);
         charge_reductions(claims.len());
         let token = gateway.system.generate_random();
@@ -155,7 +159,7 @@ impl Session {
         };
         check.send_to_open_streams();
         context.set_timer(check.find_poll_time(context.get_time()).unwrap_or(deadline));
-        Ok(Some(check))
+        Some(check)
     }
 
     /// Completes the pending login, if there is one and it has nothing more to wait for.

@@ -185,10 +185,7 @@ impl Member {
         let Self { session, firm, login, policy, .. } = *self;
         let attach = Attach { session, firm, login, policy, last_report_number: 0 };
         // The positions of a FIX session come from the venue, and are no claims of the member.
-        // The last position of a partition counts.
-        let claims =
-            std::collections::BTreeMap::from_iter(positions.iter().map(|it| (it.partition, *it)));
-        let claims = (claims.into_values())
+        let claims = super::claims::select_last_positions(positions)
             .filter(|position| position.last_report_number > 0 && self.adapter.is_none())
             .collect();
         self.serial = (self.gateway.attacher)

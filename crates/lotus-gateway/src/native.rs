@@ -131,11 +131,17 @@ impl Session {
             );
             return Err(Logout::with_text(LogoutReason::ProtocolError, text));
         }
-        if !has_checked_claims
-            && let Some(check) = self.send_claims(session, partitions, context)?
-        {
-            self.pending_login = Some(Box::new((check, message)));
-            return Ok(());
+        if !has_checked_claims {
+            if !gateway.should_move_clients() {
+                gateway
+                    .hub
+                    .get_session_buckets(session)
+                    .admit_login(session, context.get_time())?;
+            }
+            if let Some(check) = self.send_claims(session, partitions, context) {
+                self.pending_login = Some(Box::new((check, message)));
+                return Ok(());
+            }
         }
         let mut member = self.create_member(session, firm, login_epoch, context)?;
         member.policy = match (is_auxiliary, cancel_on_disconnect) {
@@ -173,14 +179,16 @@ impl Session {
         Ok(())
     }
 
-    /// `InvalidEpoch` stops the client for good, so no single clock may decide it.
-    fn check_epoch(&self, login_epoch: u64) -> Result<(), LogoutReason> {
+    /// `InvalidEpoch` stops the client for good, and an accepted epoch outranks every lower one for
+    /// good. So no single clock may decide either.
+    pub fn check_epoch(&self, login_epoch: u64) -> Result<(), LogoutReason> {
         let (peers, local_time) = (&self.gateway.peers, self.gateway.system.get_wall_time());
         let is_valid_at =
             |wall_time: u64| login_epoch <= wall_time / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
-        if is_valid_at(local_time) || is_valid_at(peers.get_bounded_wall_time()) {
+        if is_valid_at(peers.get_bounded_wall_time()) {
             Ok(())
         } else if peers.is_isolated()
+            || is_valid_at(local_time)
             || peers.list_wall_times().values().any(|estimate| is_valid_at(estimate.wall_time))
         {
             Err(LogoutReason::Move)

@@ -106,7 +106,6 @@ impl Session {
         if gateway.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
-        gateway.hub.get_session_buckets(session).admit_login(session, context.get_time())?;
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
         let create_member =
             || Member::new(gateway.clone(), self.connection.clone(), session, firm, login);

@@ -5,6 +5,7 @@
 
 use crate::session_map::SessionKey;
 use crate::sessions::{SessionRecord, SessionTable};
+use crate::versioned::AddedIn;
 use crate::{Ledger, Login, NumberedStream, OutputSink};
 use lotus_types::{
     DisconnectPolicy, FirmId, GatewayId, ProtectionEvent, RequestId, SessionId, Timestamp,
@@ -131,6 +132,10 @@ pub(crate) struct InitialPosition {
     pub report_number: u64,
     /// Before rules 4, the requests of the connection up to this id had no effect.
     pub request_id: RequestId,
+    /// The auxiliary logins since the last ordinary one, each of which has raised the session's epoch.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub auxiliary_count: u32,
 }
 
 const _: () = assert!(size_of::<Option<IdleSession>>() == 32, "two sessions per cache line");
@@ -242,14 +247,28 @@ impl SessionTable {
 
     fn replace_connection(&mut self, gateway: GatewayId, attach: &Attach) {
         let Attach { session, firm, login, policy, .. } = *attach;
+        let keeps_policy = policy == DisconnectPolicy::Auxiliary && self.labels.rules_version >= 5;
         if let Some(record) = self.move_record(gateway, attach) {
             record.accepts_token = true;
             let (report_number, request_id) =
                 (record.last_report_number, record.start_request_ids());
-            self.initial_positions.insert(InitialPosition { session, report_number, request_id });
+            let auxiliary_count = match keeps_policy {
+                true => self
+                    .initial_positions
+                    .get(session)
+                    .map_or(0, |it| it.auxiliary_count)
+                    .saturating_add(1),
+                false => 0,
+            };
+            let position = InitialPosition { session, report_number, request_id, auxiliary_count };
+            self.initial_positions.insert(position);
         } else {
             let mut record = SessionRecord::new(session, firm, gateway, login);
-            record.set_policy(policy);
+            if keeps_policy && let Some(idle) = self.idle_sessions.get(session) {
+                record.cancel_on_disconnect = idle.cancel_on_disconnect;
+                record.failover_timeout_seconds = idle.failover_timeout_seconds;
+            }
+            record.set_policy(policy, self.labels.rules_version);
             self.idle_sessions.insert(IdleSession {
                 session,
                 firm,
@@ -289,7 +308,8 @@ impl SessionTable {
             ..SessionRecord::new(session, idle.firm, idle.gateway, idle.login)
         });
         let (report_number, request_id) = (self.generation, RequestId(0));
-        self.initial_positions.insert(InitialPosition { session, report_number, request_id });
+        let position = InitialPosition { session, report_number, request_id, auxiliary_count: 0 };
+        self.initial_positions.insert(position);
         Some(())
     }
 }

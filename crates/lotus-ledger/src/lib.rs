@@ -417,6 +417,12 @@ impl Ledger {
                 return Ok(());
             }
         }
+        if target_id.is_none_or(|id| id == command.action.get_order_id())
+            && self.names_lost_alias(command)
+        {
+            self.refuse_request(command, step.sink);
+            return Ok(());
+        }
         let Some(Sender { firm, open_order_count, is_id_new }) =
             self.sessions.admit_request(command)
         else {
@@ -579,6 +585,9 @@ impl Ledger {
         if let Err(reason) = result {
             let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
             self.send_report(session, symbol, kind, step);
+            if action.changes_order_id() && self.rules_version >= 5 && !is_skipped {
+                self.record_rejected_replace((command, symbol), step)?;
+            }
         }
         self.publish_events(symbol, request_id, step);
         if self.events.len() > FREE_EVENT_COUNT {

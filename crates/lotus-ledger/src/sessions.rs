@@ -89,7 +89,7 @@ impl SessionRecord {
         Some(u32::from(self.failover_timeout_seconds) * 1000).filter(|&timeout| timeout > 0)
     }
 
-    pub(crate) fn set_policy(&mut self, policy: DisconnectPolicy) {
+    pub(crate) fn set_policy(&mut self, policy: DisconnectPolicy, rules_version: u16) {
         self.is_auxiliary = policy == DisconnectPolicy::Auxiliary;
         match policy {
             DisconnectPolicy::KeepOrders => self.cancel_on_disconnect = false,
@@ -98,6 +98,7 @@ impl SessionRecord {
                 self.failover_timeout_seconds = seconds.try_into().unwrap_or(u16::MAX);
                 self.cancel_on_disconnect = true;
             }
+            DisconnectPolicy::Auxiliary if rules_version >= 5 => {}
             DisconnectPolicy::Auxiliary => self.cancel_on_disconnect = self.is_protected(),
         }
     }
@@ -190,12 +191,16 @@ impl SessionTable {
     }
 
     /// Records that the orders of the connection with `epoch` are being canceled. Returns false,
-    /// and changes nothing, if a later connection has attached.
+    /// and changes nothing, if a later connection has attached. From rules version 5, an auxiliary
+    /// one does not count.
     pub(crate) fn end_connection(&mut self, session: SessionId, epoch: u32) -> bool {
-        let record = self.records.get_mut(session).filter(|record| record.epoch == epoch);
-        let Some(record) = record else { return false };
+        let auxiliary_count =
+            self.initial_positions.get(session).map_or(0, |it| it.auxiliary_count);
+        let is_current =
+            |record: &&mut SessionRecord| record.epoch.wrapping_sub(epoch) <= auxiliary_count;
+        let Some(record) = self.records.get_mut(session).filter(is_current) else { return false };
         record.has_new_orders = false;
-        record.cancel_on_disconnect &= !record.is_auxiliary;
+        record.cancel_on_disconnect &= !record.is_auxiliary || self.labels.rules_version >= 5;
         true
     }
 
@@ -290,7 +295,7 @@ impl SessionTable {
             self.firms.remove(record.firm, session, record.last_report_number);
             self.firms.insert(firm, session, record.last_report_number, self.generation);
         }
-        record.set_policy(policy);
+        record.set_policy(policy, self.labels.rules_version);
         if !record.is_auxiliary {
             self.exempt_orders.remove_session(session);
             // The last cancel on disconnect may have left day orders that were exempt.

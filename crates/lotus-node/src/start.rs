@@ -4,7 +4,7 @@ use crate::days::{DayIssuer, Days};
 use crate::dispatch::{Dispatcher, route_frame};
 use crate::node::Node;
 use crate::options::{NodeOptions, RecordLoader};
-use crate::presence::{Presence, PresenceOptions};
+use crate::presence::{DisconnectGate, Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
 use crate::site::{ConfirmationExchange, Site, create_token_exchange, read_record};
@@ -180,7 +180,7 @@ fn start_roles(
         root.get_system().stop_node(ExitReason::Error(cause));
         None
     });
-    let partitions = Partitions::default();
+    let (partitions, gate) = (Partitions::default(), DisconnectGate::default());
     let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
     let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
     let start_hosting = |replicas: Replicas| {
@@ -197,13 +197,16 @@ fn start_roles(
         let is_site_confirmed = Rc::new(move || {
             read_record(&records).is_none_or(|record| shards.confirmation.check_record(&record))
         });
-        let records = control.clone();
+        let (records, gate, settings) = (control.clone(), gate.clone(), reference.clone());
         let options = PartitionOptions {
             find_other_site: Rc::new(move || Some(read_record(&records)?.find_peer()?.id)),
             is_site_confirmed: is_site_confirmed.clone(),
             is_reference_current: Rc::new(move |partition, term, ledger| {
                 // The site's record can arrive with the others, after the leader has started.
-                outages.check_ledger(partition, term, ledger) && is_site_confirmed()
+                outages.check_ledger(partition, term, ledger)
+                    && is_site_confirmed()
+                    && (gate.check_ledger(partition, ledger)
+                        || !settings.get_protection().cancel_on_disconnect)
             }),
             has_newer_days: Rc::new(move |ledger| days.has_newer_register(ledger)),
             peers: peers.clone(),
@@ -247,6 +250,7 @@ fn start_roles(
             venue,
             reference: reference.clone(),
             partitions: partitions.clone(),
+            gate: gate.clone(),
             serves_copies: shard == partition_shards.start,
         };
         Presence::start(root, options)

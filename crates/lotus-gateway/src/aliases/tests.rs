@@ -249,3 +249,23 @@ fn never_resolves_an_id_through_an_older_failure_than_its_last() {
     let pairs = [(1, 2), (2, 3), (7, 2)];
     assert_chain(&interleave_failures(&[(&pairs, 100), (&[(3, 4)], 10_000)]), 2, &[7]);
 }
+
+#[test]
+#[should_panic(expected = "an id that no replace has named may be an alias")]
+fn known_issue_full_alias_table_refuses_cancels() {
+    let (mut aliases, symbol, side) = (Aliases::new(false), "A".parse().unwrap(), Side::Buy);
+    for id in 1..=CAPACITY as u64 + 1 {
+        let (order_id, new_order_id) = (OrderId(1), OrderId(id + 1));
+        let (price, quantity) = (Price(1), Quantity(1));
+        let action = Action::Replace { order_id, new_order_id, side, price, quantity };
+        let replace = Request { request_id: RequestId(id), symbol, action };
+        aliases.record_replace(&replace);
+        aliases.handle_outcome(&replace);
+    }
+    let action = Action::Cancel { order_id: OrderId(1 << 40), side };
+
+    let (_, state) =
+        aliases.find_chain(&Request { request_id: RequestId(1 << 20), symbol, action }, false, 0);
+
+    assert!(state.is_none(), "an id that no replace has named may be an alias");
+}

@@ -112,6 +112,7 @@ impl Session {
 
     fn start_logon_check(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
+        self.check_epoch(logon.epoch)?;
         // The read of the checkpoint is journaled too.
         self.gateway
             .hub

@@ -41,7 +41,7 @@ impl SessionTable {
             record.accepts_token = record.highest_request_id == RequestId(0);
         } else {
             self.insert_record(SessionRecord::new(session, firm, gateway, login))
-                .set_policy(policy);
+                .set_policy(policy, 0);
         }
     }
 }

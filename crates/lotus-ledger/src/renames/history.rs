@@ -56,6 +56,9 @@ pub(crate) struct IdHistory {
     entry_count: u64,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     pub last_entries: SessionMap<LastEntry>,
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) rejected_ids: super::rejected::RejectedIds,
 }
 
 impl IdHistory {
@@ -77,6 +80,7 @@ impl IdHistory {
     #[inline(never)]
     fn append_report(&mut self, routed: &RoutedReport, rules_version: u16) {
         let RoutedReport { session, mut position, mut previous_position, ref report, .. } = *routed;
+        self.rejected_ids.handle_report(session, report);
         if rules_version >= 4 {
             self.entry_count += 1;
             position = self.entry_count;

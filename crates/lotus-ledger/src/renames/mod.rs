@@ -8,6 +8,7 @@
 mod history;
 mod id_change;
 mod links;
+mod rejected;
 
 pub(crate) use history::IdHistory;
 use id_change::IdChange;

@@ -4,6 +4,7 @@ use super::venue::{create_new, create_request};
 use super::*;
 use SelfTradePrevention::{CancelIncoming, CancelResting};
 use Side::{Buy, Sell};
+use lotus_types::{DisconnectTimeouts, QuoteEntry};
 
 /// Sessions 1 and 2, each of a firm of its own, and the instrument `S0`.
 struct Venue {
@@ -477,5 +478,124 @@ fn finds_a_native_order_by_a_high_decimal_id_unless_a_fix_order_has_that_name() 
             (matches!(status, ReportKind::OrderStatus { .. }), open_quantity)
         });
         assert_eq!(actual, expected);
+    }
+}
+
+const CANCEL_ORDERS: DisconnectPolicy = DisconnectPolicy::CancelOrders(DisconnectTimeouts {
+    grace_period_ms: 1000,
+    failover_timeout_ms: 2000,
+});
+
+/// Returns the results of `script` under rules versions 4 and 5.
+fn run_in_versions_4_and_5<T>(script: impl Fn(&mut Venue) -> T) -> [T; 2] {
+    [4, 5].map(|version| {
+        let [_, result] = run_in_both_formats(|venue| {
+            venue.apply_commands([Command::SetRules(version)]);
+            script(venue)
+        });
+        result
+    })
+}
+
+impl Venue {
+    /// Returns the session's live orders after a cancel on disconnect that names `epoch`.
+    fn disconnect_session(&mut self, epoch: u32) -> u32 {
+        self.replay = Replay::decode_snapshot(&self.replay.encode_snapshot(), 2).unwrap();
+        let connections = Box::new([(SESSION, epoch)]);
+        self.apply_commands([Command::Protection(ProtectionCommand::Disconnect(connections))]);
+        self.get_record().open_order_count
+    }
+}
+
+#[test]
+fn lets_only_an_ordinary_login_void_a_disconnect_from_rules_version_5() {
+    let auxiliary = DisconnectPolicy::Auxiliary;
+    for (policy, expected) in [(auxiliary, [1, 0]), (CANCEL_ORDERS, [1, 1])] {
+        let actual = run_in_versions_4_and_5(|venue| {
+            venue.log_in(1, CANCEL_ORDERS);
+            venue.enter_order(1, (Buy, 5, 1));
+            let epoch = venue.get_record().epoch;
+            [auxiliary, policy, auxiliary].into_iter().for_each(|it| venue.log_in(1, it));
+            venue.disconnect_session(epoch)
+        });
+        assert_eq!(actual, expected, "{policy:?}");
+    }
+}
+
+#[test]
+fn keeps_an_auxiliary_order_through_a_repeated_disconnect_from_rules_version_5() {
+    let actual = run_in_versions_4_and_5(|venue| {
+        venue.log_in(1, CANCEL_ORDERS);
+        venue.enter_order(1, (Buy, 5, 1));
+        venue.log_in(1, DisconnectPolicy::Auxiliary);
+        let epoch = venue.get_record().epoch;
+        venue.disconnect_session(epoch);
+        venue.enter_order(1, (Buy, 5, 1));
+        venue.disconnect_session(epoch)
+    });
+    assert_eq!(actual, [0, 1]);
+}
+
+#[test]
+fn covers_an_auxiliary_quote_without_an_earlier_order_from_rules_version_5() {
+    for has_record in [false, true] {
+        let actual = run_in_versions_4_and_5(|venue| {
+            venue.log_in(1, CANCEL_ORDERS);
+            if has_record {
+                venue.send_request(1, Action::Cancel { order_id: OrderId(9), side: Buy }, None);
+            }
+            venue.log_in(1, DisconnectPolicy::Auxiliary);
+            let entries = [QuoteEntry {
+                symbol: "S0".parse().unwrap(),
+                bid_price: Price(4),
+                bid_quantity: Quantity(1),
+                offer_price: Price(6),
+                offer_quantity: Quantity(1),
+            }];
+            let (wildcard, action) =
+                (create_wildcard_index(PartitionId(0)), Action::create_mass_quote(&entries));
+            let Command::Request(mut request) = create_request(1, wildcard, action) else {
+                unreachable!()
+            };
+            request.request_id = RequestId(1000);
+            let command = crate::QuoteCommand { request, entries: entries.into() };
+            venue.apply_commands([Command::MassQuote(command.into())]);
+            (venue.get_record().open_order_count, venue.get_record().is_protected())
+        });
+        assert_eq!(actual, [(2, false), (2, true)], "has_record {has_record}");
+    }
+}
+
+#[test]
+fn refuses_the_cancel_of_an_earlier_connections_failed_replace_while_its_order_lives() {
+    let create_replace = |(order_id, new_order_id): (u64, u64), quantity| Action::Replace {
+        order_id: OrderId(order_id),
+        new_order_id: OrderId(new_order_id),
+        side: Buy,
+        price: Price(5),
+        quantity: Quantity(quantity),
+    };
+    let create_cancel = |id| Action::Cancel { order_id: OrderId(id), side: Buy };
+    let (failure, order) = (|ids| create_replace(ids, 0), |id| create_day_order(id, (Buy, 5, 1)));
+    for (actions, is_refused) in [
+        (vec![failure((1, 3))], true),
+        (vec![failure((1, 2)), failure((2, 3))], true),
+        (vec![failure((1, 2)), failure((2, 3)), create_replace((1, 2), 9)], true),
+        (vec![failure((1, 3)), create_replace((1, 2), 9)], false),
+        (vec![failure((1, 3)), create_cancel(1), order(1)], false),
+        (vec![failure((1, 3)), order(3), create_cancel(3)], false),
+        (vec![order(3), failure((1, 3)), create_cancel(3)], false),
+        (vec![failure((2, 3))], false),
+    ] {
+        let actual = run_in_versions_4_and_5(|venue| {
+            venue.enter_order(1, (Buy, 5, 1));
+            actions.iter().for_each(|&action| _ = venue.send_request(1, action, None));
+            venue.replay = Replay::decode_snapshot(&venue.replay.encode_snapshot(), 2).unwrap();
+            venue.log_in(1, DisconnectPolicy::KeepOrders);
+            let report_count = venue.output.reports.len();
+            venue.send_request(1, create_cancel(3), None);
+            venue.output.reports.len() == report_count
+        });
+        assert_eq!(actual, [false, is_refused], "{actions:?}");
     }
 }

@@ -9,7 +9,10 @@
 mod availability;
 mod copy;
 mod leases;
+mod partitions;
 mod watch;
+
+pub(crate) use partitions::DisconnectGate;
 
 use availability::Availability;
 use leases::Leases;
@@ -50,6 +53,7 @@ pub(crate) struct PresenceOptions {
     pub venue: VenueOptions,
     pub reference: Rc<Reference>,
     pub partitions: Partitions,
+    pub gate: DisconnectGate,
     /// Each shard with partitions holds every lease, and one of them answers for the node.
     pub serves_copies: bool,
 }
@@ -70,6 +74,9 @@ pub(crate) struct Presence {
     inbox: VecDeque<ReceivedFrame>,
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
+    samples: BTreeMap<PartitionId, partitions::PartitionSample>,
+    /// The last result of [`sample_partitions`](Self::sample_partitions).
+    is_stalled: bool,
 }
 
 fn shift_leases(leases: &mut [(SessionId, Lease)], offset: Milliseconds) {
@@ -87,6 +94,8 @@ impl Presence {
             copy: copy::CopyState::default(),
             inbox: VecDeque::new(),
             watches: BTreeMap::new(),
+            samples: BTreeMap::new(),
+            is_stalled: false,
             options: options.clone(),
             system: system.clone(),
         });
@@ -99,6 +108,11 @@ impl Presence {
 
     fn is_enabled(&self) -> bool {
         self.options.reference.get_protection().cancel_on_disconnect
+    }
+
+    /// Returns whether the feature is on, and this site trades.
+    fn may_cancel_here(&self) -> bool {
+        self.is_enabled() && crate::site::is_primary(&self.options.reference.control)
     }
 
     pub fn queue_frame(&mut self, sender: NodeId, body: &[u8], context: &mut Context<Self>) {
@@ -179,9 +193,9 @@ impl Presence {
     fn update_availability(&mut self, now: Milliseconds) -> bool {
         let peers = &self.options.peers;
         let mut groups = peers.get_placement().iterate_groups();
-        let is_available = self.is_enabled()
+        let is_available = self.may_cancel_here()
             && !peers.is_isolated()
-            && crate::site::is_primary(&self.options.reference.control)
+            && !self.is_stalled
             && groups.any(|group| peers.get_leader(group).is_some());
         if self.availability.record_sample(now, is_available) {
             self.copy.restart();
@@ -212,14 +226,14 @@ impl Process for Presence {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = self.get_time();
+        self.is_stalled = self.sample_partitions(now);
         if self.update_availability(now) {
             self.poll_copy(now);
         }
         // A lease that expired later may have its renewal in the inbox or on its way.
         let merged_until = self.inbox.front().map_or(now, |frame| frame.arrival_time);
         let cutoff_time = merged_until - ANNOUNCEMENT_DELAY_MS;
-        let has_work =
-            self.availability.can_cancel(cutoff_time) && self.advance_watches(cutoff_time);
+        let has_work = self.advance_watches(cutoff_time);
         let delay = match (has_work, self.is_enabled()) {
             (true, _) => SLICE_INTERVAL,
             (false, true) => POLL_INTERVAL,

@@ -15,7 +15,7 @@ const ORDERS_PER_COMMAND: u64 = 2048;
 const SESSIONS_PER_COMMAND: usize = 512;
 /// The least time between two commands of a partition.
 const COMMAND_INTERVAL_MS: Milliseconds = 20;
-/// A command that was lost, or voided by the attach of an auxiliary login, is repeated after this.
+/// A command that was lost or voided is repeated after this.
 const RETRY_INTERVAL_MS: Milliseconds = 500;
 /// Scans find the orders of a connection whose lease had already expired.
 const SCAN_INTERVAL_MS: Milliseconds = 20_000;
@@ -34,22 +34,29 @@ pub(super) struct Watch {
     next_command_time: Milliseconds,
     /// The next session record of the current scan.
     scan_index: usize,
+    /// 0 until the first scan is complete.
     next_scan_time: Milliseconds,
 }
 
 impl Presence {
     /// Does one slice of work, and returns whether more remains. Only leases that have expired by
-    /// `cutoff_time` count as expired.
+    /// `cutoff_time` count as expired. While this node may lack leases, it only opens the gate of
+    /// a partition that has nothing to cancel.
     pub(super) fn advance_watches(&mut self, cutoff_time: Milliseconds) -> bool {
-        let max_count = (4 * SLICE_LENGTH).div_ceil(self.watches.len().max(4));
+        let can_cancel = self.availability.can_cancel(cutoff_time);
+        let max_count =
+            if can_cancel { (4 * SLICE_LENGTH).div_ceil(self.watches.len().max(4)) } else { 0 };
         let expired = Rc::<[_]>::from(self.leases.take_expired(cutoff_time, max_count));
         let (mut previous, mut has_worked) = (std::mem::take(&mut self.watches), false);
+        let mut has_new_watch = false;
         for partition in self.options.partitions.list_partitions() {
             let (id, mut granted) = (partition.id, Vec::new());
+            let is_open = self.options.gate.is_open(id);
             partition.propose_commands(|term, ledger| {
                 let Some(mut watch) = previous.remove(&id).filter(|watch| watch.term == term)
                 else {
                     self.watches.insert(id, Watch { term, ..Watch::default() });
+                    has_new_watch |= !is_open;
                     return None;
                 };
                 let applied =
@@ -65,11 +72,16 @@ impl Presence {
                     ledger.sessions.get(session).is_some_and(SessionRecord::is_protected)
                 }));
                 let mut command = None;
-                let is_due = cutoff_time >= watch.next_command_time && !watch.candidates.is_empty();
+                let is_due = can_cancel
+                    && cutoff_time >= watch.next_command_time
+                    && !watch.candidates.is_empty();
                 if !has_worked && is_due {
                     command = self.end_sessions(&mut watch, ledger, cutoff_time, &mut granted);
                     has_worked = true;
-                } else if !has_worked && cutoff_time >= watch.next_scan_time {
+                } else if !has_worked
+                    && (can_cancel || !is_open)
+                    && cutoff_time >= watch.next_scan_time
+                {
                     self.scan_sessions(&mut watch, ledger, cutoff_time);
                     has_worked = true;
                 }
@@ -77,6 +89,14 @@ impl Presence {
                     .unapplied
                     .front()
                     .is_some_and(|(index, _)| *index <= ledger.applied_index);
+                if !is_open && watch.next_scan_time != 0 {
+                    let is_leased = |session: &&SessionId| self.has_lease(**session, cutoff_time);
+                    let leased = watch.candidates.iter().take(SLICE_LENGTH).filter(is_leased);
+                    for session in Vec::from_iter(leased.copied()) {
+                        watch.candidates.remove(&session);
+                    }
+                    self.options.gate.set_open(id, watch.candidates.is_empty());
+                }
                 self.watches.insert(id, watch);
                 command
             });
@@ -86,16 +106,17 @@ impl Presence {
                 self.send_leases(voters, granted);
             }
         }
-        has_worked || self.leases.has_due_check(cutoff_time)
+        has_worked || has_new_watch || can_cancel && self.leases.has_due_check(cutoff_time)
+    }
+
+    fn has_lease(&self, session: SessionId, cutoff_time: Milliseconds) -> bool {
+        let lease = self.leases.get_effective_lease(session);
+        lease.is_some_and(|lease| lease.get_expiry() > cutoff_time)
     }
 
     fn scan_sessions(&self, watch: &mut Watch, ledger: &Ledger, cutoff_time: Milliseconds) {
-        let has_lease = |session| {
-            let lease = self.leases.get_effective_lease(session);
-            lease.is_some_and(|lease| lease.get_expiry() > cutoff_time)
-        };
         let next_index = ledger.sessions.scan_records(watch.scan_index, SLICE_LENGTH, |record| {
-            if record.is_protected() && !has_lease(record.session) {
+            if record.is_protected() && !self.has_lease(record.session, cutoff_time) {
                 watch.candidates.insert(record.session);
             }
         });

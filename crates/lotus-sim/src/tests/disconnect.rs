@@ -2,6 +2,7 @@
 
 use super::scenarios::{
     GATEWAY, PARTITION, REPLICAS, ROUND_TRIP, create_kill, create_order, run_fault, run_script,
+    send_action_and_wait,
 };
 use crate::client::{Member, Workload};
 use crate::clock::WALL_TIME_ORIGIN;
@@ -519,4 +520,64 @@ fn counts_the_grace_period_from_the_close_while_a_later_login_is_unanswered() {
         simulation.check_history()
     });
     assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn keeps_the_orders_of_a_client_whose_attach_waits_for_slow_disks() {
+    run_seeds(0..2, |simulation, _| {
+        let grace_period = Some(Duration::from_secs(2));
+        start_client(simulation, Service::Order, 1, |it| {
+            it.disconnect_grace_period = grace_period
+        })?;
+        let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay: 1500 * MILLISECOND });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        send_action_and_wait(simulation, create_order(1, Side::Buy, 10), SECOND)?;
+        let stop_time = stop_client(simulation);
+
+        simulation.access_member(0, |member, context| member.reconnect(false, context));
+
+        simulation.run_for(4 * SECOND)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        assert_canceled(simulation, &[], stop_time, 0..12_000)
+    });
+}
+
+#[test]
+fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
+    // The further nodes keep the other partitions available.
+    let add_nodes = |plan: &mut Plan| {
+        let nodes = (0..6).map(|index| crate::plan::NodePlan { zone: index % 3, ..plan.nodes[0] });
+        plan.nodes.extend(Vec::from_iter(nodes));
+        plan.partition_count = 3;
+        plan.probe_symbols = lotus_types::Symbol::list_probes(3);
+    };
+    run_with_plan(GRACE_PERIOD, add_nodes, 0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(3);
+        let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
+        let kill = create_kill(&[voters[0].get_index(), voters[1].get_index()]);
+        simulation.start_fault(&kill);
+        simulation.run_for(SECOND)?;
+        stop_client(simulation);
+        simulation.run_for(4 * SECOND)?;
+
+        simulation.end_fault(&kill);
+
+        for order_id in 1..1000 {
+            send_action_and_wait(
+                simulation,
+                create_order(order_id, Side::Sell, 10),
+                5 * MILLISECOND,
+            )?;
+        }
+        let records = simulation.read_journals().unwrap().remove(partition.0.into());
+        let last_report = records.iter().rev().find_map(|record| match record {
+            JournalRecord::Report(SESSION, report) if !report.symbol.is_reserved() => {
+                Some(report.kind)
+            }
+            _ => None,
+        });
+        assert!(matches!(last_report, Some(ReportKind::Canceled { .. })), "{last_report:?}");
+        Ok(())
+    });
 }

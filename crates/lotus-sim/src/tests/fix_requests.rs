@@ -860,3 +860,9 @@ fn known_issue_live_reset_ends_aliases() {
         connection.expect_message(simulation, "150=4|11=c")
     });
 }
+
+#[test]
+#[should_panic(expected = "expected 150=4|11=c|41=a")]
+fn known_issue_lost_replace_onto_filled_id_misses_cancel() {
+    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "150=4|11=c|41=a");
+}

@@ -1049,3 +1049,60 @@ fn cancels_orders_for_a_revocation_or_delisting_that_was_reversed_while_the_part
         assert_eq!(violations, Vec::<String>::new());
     }
 }
+
+fn create_position(partition: u16, last_report_number: u64) -> PartitionPosition {
+    let (partition, generation_id) = (PartitionId(partition), Default::default());
+    PartitionPosition { partition, last_report_number, is_urgent: false, generation_id }
+}
+
+#[test]
+fn keeps_the_live_connection_when_a_login_repeats_a_partition_before_an_unknown_report() {
+    run_login_seeds(1, |simulation| {
+        let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
+        live.send_order(simulation, 0, 1);
+        live.receive_messages(simulation, ROUND_TRIP)?;
+        let mut positions = vec![create_position(0, 1); PARTITION_COUNT.into()];
+        positions.push(create_position(TARGET, 1));
+
+        let mut refused = Connection::log_in_with_positions(simulation, GATEWAYS[0], 2, positions);
+
+        let messages = refused.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        check_messages(&describe_messages(&messages), &["InvalidReportNumber"])?;
+        live.send_order(simulation, 1, 2);
+        let messages = live.receive_messages(simulation, ROUND_TRIP)?;
+        check_messages(&describe_messages(&messages), &["Report 2"])
+    });
+}
+
+#[test]
+fn counts_a_login_with_a_position_once() {
+    run_login_seeds(1, |simulation| {
+        create_history(simulation, 1)?;
+        for serial in 2..90 {
+            let positions = vec![create_position(TARGET, 1)];
+            let mut connection =
+                Connection::log_in_with_positions(simulation, GATEWAYS[0], serial, positions);
+
+            let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+
+            let is_accepted = matches!(messages[..], [ServerMessage::LoginAccepted { .. }, ..]);
+            assert!(is_accepted, "login {serial} got {messages:?}");
+            connection.close(simulation);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn accepts_no_login_epoch_that_only_the_gateways_own_clock_allows() {
+    run_login_seeds(1, |simulation| {
+        let offset = 30 * 86_400 * SECOND;
+        simulation.start_fault(&Fault::StepClock { node: GATEWAYS[0], offset: offset as i64 });
+        simulation.run_for(SECOND)?;
+
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], offset / 1000);
+
+        let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        check_messages(&describe_messages(&messages), &["Move"])
+    });
+}

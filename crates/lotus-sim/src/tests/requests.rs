@@ -141,8 +141,10 @@ fn shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended() {
         let actions = [create_cancel(6), create_cancel(7), list];
         restarted.send_requests(simulation, 11, actions.map(|action| (symbol, action)));
 
+        let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        assert_eq!(list_refusals(&messages), [(11, RefuseReason::Overloaded)]);
         let (mut live_ids, mut listed_ids, mut unknown_count) = (Vec::new(), Vec::new(), 0);
-        for message in restarted.receive_messages(simulation, 2 * ROUND_TRIP)? {
+        for message in messages {
             let ServerMessage::Report(report) = message else { continue };
             match report.kind {
                 ReportKind::Accepted { order_id, .. } => live_ids.push(order_id.0),
@@ -155,7 +157,7 @@ fn shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended() {
             }
         }
         listed_ids.sort_unstable();
-        assert_eq!((&listed_ids, listed_ids.len(), unknown_count), (&live_ids, 2, 2));
+        assert_eq!((&listed_ids, listed_ids.len(), unknown_count), (&live_ids, 2, 1));
         let cancels = live_ids.iter().map(|&id| (symbol, create_cancel(id)));
         restarted.send_requests(simulation, 21, cancels);
         let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
@@ -733,4 +735,23 @@ fn cancels_no_other_order_by_a_duplicated_id_whose_order_was_renamed() {
     let orders = [1, 2, 1026].map(|id| create_order(id, SIDE, 10));
     let actions = [create_replace(1, 2, 10), create_replace(2, 3, 10), create_cancel(2)];
     assert_canceled_ids(&[orders, actions].concat(), &[]);
+}
+
+#[test]
+#[should_panic(expected = "the cancel has left the order")]
+fn known_issue_reconnect_refuses_alias_cancel() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let actions = [create_order(1, SIDE, 10), create_replace(1, 2, 0)];
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        connection.send_requests(simulation, 11, [(symbol, create_cancel(2))]);
+
+        let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        assert_eq!(find_canceled_id(&messages), Some(1), "the cancel has left the order");
+        Ok(())
+    });
 }

@@ -157,3 +157,23 @@ fn serves_a_snapshot_after_a_drop_copy_login_only_with_the_role_market_data() {
         assert_eq!(reason, expected, "{roles}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the number counts the reports of other groups")]
+fn known_issue_risk_group_sees_firm_report_count() {
+    let venue = Venue::start();
+    let client = venue.add_client_login(8, "--risk-group 1");
+    for login in ["", "", &client] {
+        venue.run_command(&format!("order new buy AAPL 10 99 {login} {RETRIES}"), 0);
+    }
+    let secret = lotus_config::read_secret(&venue.directory.path().join("8.secret")).unwrap();
+    let addresses = venue.cluster.get_config().list_feed_addresses();
+    let options = SubscriberOptions::new(addresses, Credentials { session: SessionId(8), secret });
+    let options = SubscriberOptions { is_drop_copy: true, ..options };
+    let mut subscriber = Subscriber::connect(options, TIMEOUT).unwrap();
+
+    subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Number(1)).unwrap();
+
+    let number = receive_copy(&mut subscriber).number;
+    assert_eq!(number, 1, "the number counts the reports of other groups");
+}

@@ -1,0 +1,104 @@
+//! What the state of the hosted partitions means for cancel on disconnect.
+//!
+//! While none of them commits in time, no login can attach and get a lease, so that is an outage.
+//! After a long time without a leader, any grace period may have ended. Such a partition accepts no
+//! request until its new leader has proposed the cancels that are due.
+
+use super::Presence;
+use super::availability::LONG_OUTAGE_MS;
+use lotus_frames::Milliseconds;
+use lotus_ledger::Ledger;
+use lotus_transport::GroupId;
+use lotus_types::PartitionId;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+/// A commit that takes longer makes the gateways fence their streams, and send no attach meanwhile.
+const MAX_COMMIT_LATENCY_MS: Milliseconds = 500;
+
+/// The partitions whose cancels have been logged in time, as far as this node knows.
+#[derive(Clone, Default)]
+pub(crate) struct DisconnectGate(Rc<RefCell<BTreeSet<PartitionId>>>);
+
+impl DisconnectGate {
+    /// Returns whether the leader with `ledger` may accept requests.
+    pub fn check_ledger(&self, partition: PartitionId, ledger: &Ledger) -> bool {
+        if ledger.sessions.get_report_count() == 0 {
+            self.set_open(partition, true);
+        }
+        self.is_open(partition)
+    }
+
+    pub(super) fn is_open(&self, partition: PartitionId) -> bool {
+        self.0.borrow().contains(&partition)
+    }
+
+    pub(super) fn set_open(&self, partition: PartitionId, is_open: bool) {
+        let mut partitions = self.0.borrow_mut();
+        if is_open {
+            partitions.insert(partition)
+        } else {
+            partitions.remove(&partition)
+        };
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PartitionSample {
+    /// Since when this node has seen no leader.
+    leaderless_since: Option<Milliseconds>,
+    /// An entry that this node has proposed and not committed, and when it was first seen.
+    waiting_entry: Option<(u64, Milliseconds)>,
+    /// Whether that entry, or the previous one, has waited too long.
+    is_slow: bool,
+}
+
+impl PartitionSample {
+    fn record_log(&mut self, [commit_index, last_index]: [u64; 2], now: Milliseconds) {
+        let is_late = self.waiting_entry.is_some_and(|it| now - it.1 > MAX_COMMIT_LATENCY_MS);
+        if self.waiting_entry.is_some_and(|(index, _)| index > commit_index) {
+            self.is_slow |= is_late;
+        } else {
+            self.waiting_entry = (last_index > commit_index).then_some((last_index, now));
+            self.is_slow = is_late && self.waiting_entry.is_some();
+        }
+    }
+}
+
+impl Presence {
+    /// Updates the gate, and returns whether this node leads partitions, none of which commits in time.
+    pub(super) fn sample_partitions(&mut self, now: Milliseconds) -> bool {
+        let may_cancel = self.may_cancel_here();
+        let (peers, gate) = (&self.options.peers, &self.options.gate);
+        let (mut previous, mut is_stalled) = (std::mem::take(&mut self.samples), None);
+        for partition in self.options.partitions.list_partitions() {
+            let (id, group) = (partition.id, &partition.group);
+            let mut sample = previous.remove(&id).unwrap_or_default();
+            match peers.get_leader(GroupId(id.0)) {
+                None => {
+                    let since = sample.leaderless_since.unwrap_or(now);
+                    sample =
+                        PartitionSample { leaderless_since: Some(since), ..Default::default() };
+                    if now - since >= LONG_OUTAGE_MS {
+                        gate.set_open(id, false);
+                    }
+                }
+                Some((leader, _)) if leader == peers.get_local_node() => {
+                    sample.leaderless_since = None;
+                    sample.record_log([group.get_commit_index(), group.get_last_index()], now);
+                    is_stalled = Some(is_stalled.unwrap_or(true) && sample.is_slow);
+                }
+                Some(_) => {
+                    sample = PartitionSample::default();
+                    gate.set_open(id, true);
+                }
+            }
+            if !may_cancel {
+                gate.set_open(id, true);
+            }
+            self.samples.insert(id, sample);
+        }
+        is_stalled == Some(true)
+    }
+}
