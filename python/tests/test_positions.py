@@ -1,6 +1,7 @@
 """A session that skips the replay, and its saved position, against a mock gateway."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager, closing
 from dataclasses import replace
 
@@ -15,11 +16,13 @@ from lotus_exchange import (
     Credentials,
     LoggedOutError,
     Session,
+    SessionPosition,
     Side,
     failover,
     messages,
 )
 from lotus_exchange.codec import encode_message
+from lotus_exchange.ledger import Ledger
 
 OLD_REPORT_COUNT = 3
 
@@ -139,3 +142,14 @@ async def test_paces_a_replay_by_a_handler_that_awaits(monkeypatch):
             await asyncio.sleep(0)
 
     assert numbers == list(range(1, 1001))
+
+
+def test_reconnects_below_the_epoch_of_any_later_program():
+    ledger = Ledger(SessionPosition(), False)
+    ledger.begin_login()
+    first_epoch, ledger.has_attached = ledger.login_epoch, True
+    time.sleep(0.001)
+
+    ledger.begin_login()
+
+    assert ledger.login_epoch == first_epoch + 1

@@ -78,7 +78,9 @@ class Ledger:
 
     def begin_login(self) -> tuple[LoginEntry, ...]:
         """Raises the epoch for a new connection, and returns the `partitions` of its login."""
-        self.login_epoch = max(self.login_epoch + 1, time.time_ns() // 1000)
+        # A reconnect stays below the epoch of any program that has taken the session since.
+        min_epoch = 0 if self.has_attached else time.time_ns() // 1000
+        self.login_epoch = max(self.login_epoch + 1, min_epoch)
         self._replayed_partitions.clear()
         urgent_partitions = set()
         for request in self._requests.values():

@@ -22,7 +22,9 @@ impl SessionState {
 
     pub(super) fn send_login(&mut self, now: u64, connection: ConnectionId) {
         let wall_time_us = now.wrapping_add(self.wall_time_offset) / 1000;
-        self.login_epoch = wall_time_us.max(self.login_epoch.saturating_add(1));
+        // A reconnect stays below the epoch of any program that has taken the session since.
+        let min_epoch = if self.ledger.has_attached { 0 } else { wall_time_us };
+        self.login_epoch = min_epoch.max(self.login_epoch.saturating_add(1));
         let login = ClientMessage::Login {
             protocol_version: PROTOCOL_VERSION,
             session: self.options.credentials.session,

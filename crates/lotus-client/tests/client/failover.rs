@@ -159,6 +159,18 @@ fn stops_when_it_is_superseded_during_its_first_replay() {
 }
 
 #[test]
+fn reconnects_below_the_epoch_of_any_later_program() {
+    let mut harness = Harness::log_in();
+    let first_epoch = harness.machine.get_position().login_epoch;
+    harness.now += 60_000 * MILLISECOND;
+
+    harness.deliver(create_logout(LogoutReason::Move, 0));
+
+    let ClientMessage::Login { login_epoch, .. } = harness.wait_for_login() else { panic!() };
+    assert_eq!(login_epoch, first_epoch + 1);
+}
+
+#[test]
 fn retries_a_superseded_first_login_once_with_a_higher_epoch() {
     let mut harness = Harness::start_session(create_session_options(), None);
     let winning_epoch = WALL_TIME.0 / 1000 + 60_000_000;

@@ -237,11 +237,18 @@ struct SequentialModel {
     /// For the new id of each failed replace: the id of its order, and then the ids that retries of the
     /// earlier failed replaces would give it.
     aliases: BTreeMap<u64, Vec<u64>>,
+    /// The new ids of the rejected replaces that no order has had since, and whether the run of each
+    /// started on an earlier connection. The ledger may refuse a cancel of those.
+    rejected_ids: BTreeMap<u64, bool>,
 }
 
 impl SequentialModel {
     fn find_order(&self, order_id: u64) -> Option<u64> {
         self.live_ids.get(&order_id).or(self.aliases.get(&order_id).map(|ids| &ids[0])).copied()
+    }
+
+    fn is_lost_alias(&self, order_id: u64) -> bool {
+        self.rejected_ids.get(&order_id) == Some(&true)
     }
 
     fn record_failed_replace(&mut self, order_id: u64, new_id: u64) {
@@ -268,6 +275,7 @@ impl SequentialModel {
 
     fn create_id(&mut self, order_id: u64, source_id: Option<u64>) {
         self.aliases.remove(&order_id);
+        self.rejected_ids.remove(&order_id);
         self.live_ids.insert(order_id);
         for ids in self.aliases.values_mut() {
             let is_retry = Some(ids[0]) == source_id && ids.get(1) == Some(&order_id);
@@ -320,6 +328,8 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                     connection.apply_action(SESSION, create_replace(id, new_id, price / 2));
                 if let [] | [ReportKind::Rejected { .. }] = reports[..] {
                     model.record_failed_replace(id, new_id);
+                    let is_lost = [id, new_id].iter().any(|id| model.is_lost_alias(*id));
+                    model.rejected_ids.insert(new_id, is_lost);
                 }
                 last_new_id = new_id;
                 reports
@@ -335,25 +345,28 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                 let (reports, expected) = (connection.cancel_order(id), model.find_order(id));
                 let (actual, has_overflowed) =
                     (find_canceled_id(&reports), connection.aliases.has_overflowed());
+                let is_lost = reports.is_empty() && expected.is_none() && model.is_lost_alias(id);
                 let is_correct = match reports.is_empty() {
+                    true if is_lost => true,
                     true => !model.live_ids.contains(&id) && (has_overflowed || may_lack_history),
                     false => actual == expected,
                 };
                 assert!(is_correct, "seed {seed}, step {step}: {reports:?}, expected {expected:?}");
-                if reports.is_empty() && std::mem::take(&mut may_lack_history) {
+                if reports.is_empty() && !is_lost && std::mem::take(&mut may_lack_history) {
                     // A refusal follows the earlier reports.
                     connection.observe_reports(usize::MAX);
                 }
                 let is_aliased = actual.is_some_and(|other| other != id);
                 counts.aliased += usize::from(is_aliased);
                 counts.aliased_after_overflow += usize::from(is_aliased && has_overflowed);
-                counts.refused += usize::from(reports.is_empty());
+                counts.refused += usize::from(reports.is_empty() && !is_lost);
                 reports
             }
             95..97 => connection.apply_action(SESSION, MASS_CANCEL),
             97 => {
                 connection.log_in_again();
                 model.aliases.clear();
+                model.rejected_ids.values_mut().for_each(|is_lost| *is_lost = true);
                 Vec::new()
             }
             98..100 => {

@@ -2,7 +2,8 @@
 //!
 //! While none of them commits in time, no login can attach and get a lease, so that is an outage.
 //! After a long time without a leader, any grace period may have ended. Such a partition accepts no
-//! request until its new leader has proposed the cancels that are due.
+//! request and makes no transition until its leader has proposed the cancels that are due. An isolated
+//! leader cannot know which are, so it waits if any session has protected orders.
 
 use super::Presence;
 use super::availability::LONG_OUTAGE_MS;
@@ -46,8 +47,8 @@ impl DisconnectGate {
 
 #[derive(Default)]
 pub(super) struct PartitionSample {
-    /// Since when this node has seen no leader.
-    leaderless_since: Option<Milliseconds>,
+    /// Since when this node has been isolated or seen no leader, and whether that has closed the gate.
+    outage: Option<(Milliseconds, bool)>,
     /// An entry that this node has proposed and not committed, and when it was first seen.
     waiting_entry: Option<(u64, Milliseconds)>,
     /// Whether that entry, or the previous one, has waited too long.
@@ -75,17 +76,19 @@ impl Presence {
         for partition in self.options.partitions.list_partitions() {
             let (id, group) = (partition.id, &partition.group);
             let mut sample = previous.remove(&id).unwrap_or_default();
-            match peers.get_leader(GroupId(id.0)) {
+            match peers.get_leader(GroupId(id.0)).filter(|_| !peers.is_isolated()) {
                 None => {
-                    let since = sample.leaderless_since.unwrap_or(now);
+                    let (since, was_long) = sample.outage.unwrap_or((now, false));
+                    let is_long = now - since >= LONG_OUTAGE_MS;
                     sample =
-                        PartitionSample { leaderless_since: Some(since), ..Default::default() };
-                    if now - since >= LONG_OUTAGE_MS {
+                        PartitionSample { outage: Some((since, is_long)), ..Default::default() };
+                    if is_long && !was_long {
                         gate.set_open(id, false);
+                        self.watches.remove(&id);
                     }
                 }
                 Some((leader, _)) if leader == peers.get_local_node() => {
-                    sample.leaderless_since = None;
+                    sample.outage = None;
                     sample.record_log([group.get_commit_index(), group.get_last_index()], now);
                     is_stalled = Some(is_stalled.unwrap_or(true) && sample.is_slow);
                 }

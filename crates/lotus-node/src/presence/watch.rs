@@ -111,7 +111,9 @@ impl Presence {
 
     fn has_lease(&self, session: SessionId, cutoff_time: Milliseconds) -> bool {
         let lease = self.leases.get_effective_lease(session);
+        // An isolated node would miss its close.
         lease.is_some_and(|lease| lease.get_expiry() > cutoff_time)
+            && !self.options.peers.is_isolated()
     }
 
     fn scan_sessions(&self, watch: &mut Watch, ledger: &Ledger, cutoff_time: Milliseconds) {

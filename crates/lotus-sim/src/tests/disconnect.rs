@@ -542,16 +542,27 @@ fn keeps_the_orders_of_a_client_whose_attach_waits_for_slow_disks() {
     });
 }
 
+/// Adds nodes and partitions that stay available when two replicas of one partition fail.
+fn add_partitions(plan: &mut Plan) {
+    let nodes = (0..6).map(|index| crate::plan::NodePlan { zone: index % 3, ..plan.nodes[0] });
+    plan.nodes.extend(Vec::from_iter(nodes));
+    (plan.partition_count, plan.probe_symbols) = (3, lotus_types::Symbol::list_probes(3));
+}
+
+fn find_last_report(
+    simulation: &mut Simulation,
+    partition: lotus_types::PartitionId,
+) -> Option<ReportKind> {
+    let records = simulation.read_journals().unwrap().remove(partition.0.into());
+    records.iter().rev().find_map(|record| match record {
+        JournalRecord::Report(SESSION, report) if !report.symbol.is_reserved() => Some(report.kind),
+        _ => None,
+    })
+}
+
 #[test]
 fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
-    // The further nodes keep the other partitions available.
-    let add_nodes = |plan: &mut Plan| {
-        let nodes = (0..6).map(|index| crate::plan::NodePlan { zone: index % 3, ..plan.nodes[0] });
-        plan.nodes.extend(Vec::from_iter(nodes));
-        plan.partition_count = 3;
-        plan.probe_symbols = lotus_types::Symbol::list_probes(3);
-    };
-    run_with_plan(GRACE_PERIOD, add_nodes, 0..2, |simulation, _| {
+    run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
         let partition = simulation.plan.instruments[0].symbol.get_partition(3);
         let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
@@ -570,14 +581,38 @@ fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
                 5 * MILLISECOND,
             )?;
         }
-        let records = simulation.read_journals().unwrap().remove(partition.0.into());
-        let last_report = records.iter().rev().find_map(|record| match record {
-            JournalRecord::Report(SESSION, report) if !report.symbol.is_reserved() => {
-                Some(report.kind)
-            }
-            _ => None,
-        });
+        let last_report = find_last_report(simulation, partition);
         assert!(matches!(last_report, Some(ReportKind::Canceled { .. })), "{last_report:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn makes_no_transition_on_an_isolated_leader_while_a_session_has_protected_orders() {
+    use lotus_types::{TradingPhase, Transition};
+    const CLOSE_TIME: u64 = 12 * SECOND;
+    let adjust_plan = |plan: &mut Plan| {
+        add_partitions(plan);
+        let close = (CLOSE_TIME, Transition::EnterPhase(TradingPhase::Closed));
+        plan.market.calendar = Some(crate::market::create_calendar([close]));
+    };
+    run_with_plan(GRACE_PERIOD, adjust_plan, 0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(3);
+        let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
+        let side = [voters[0].get_index(), voters[1].get_index()];
+        let others = Vec::from_iter((0..simulation.nodes.len()).filter(|it| !side.contains(it)));
+        stop_client(simulation);
+
+        let cut = Fault::Cut { links: list_two_way_links(&side, &others) };
+        run_fault(simulation, &cut, CLOSE_TIME + 2 * SECOND - simulation.now)?;
+
+        simulation.run_for(5 * SECOND)?;
+        let last_report = find_last_report(simulation, partition);
+        let reason = CancelReason::Disconnected;
+        let is_expected =
+            matches!(last_report, Some(ReportKind::Canceled { reason: it, .. }) if it == reason);
+        assert!(is_expected, "{last_report:?}");
         Ok(())
     });
 }
