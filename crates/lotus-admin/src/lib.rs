@@ -83,8 +83,8 @@ pub use standby::{
     resume_site, switch_over, wait_for_standby_copy,
 };
 pub use status::{
-    ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
-    StatusResponse, has_working_disks,
+    ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, RelayedLink,
+    ReplicaSummary, StatusResponse, has_working_disks,
 };
 pub use stream::{
     DayTotals, PartitionCursor, REPLAY_ERROR_PREFIX, StreamEvent, StreamPage, StreamReader,

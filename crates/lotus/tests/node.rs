@@ -235,7 +235,9 @@ fn refuses_a_list_of_cpus_that_contradicts_the_thread_count() {
     std::fs::write(&cluster_file, text.replace("[settings]\n", "[settings]\nthreads = 3\n"))
         .unwrap();
 
-    node.spawn_process("--cpu 0,1");
+    for options in ["--cpu 0,1", "--cpu 0,1 --check"] {
+        node.spawn_process(options);
 
-    assert!(node.wait_for_exit().1.contains("--cpu lists 2 CPUs, but threads=3"));
+        assert!(node.wait_for_exit().1.contains("--cpu lists 2 CPUs, but threads=3"), "{options}");
+    }
 }

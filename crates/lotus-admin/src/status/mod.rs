@@ -3,11 +3,13 @@
 mod files;
 mod partition;
 mod restrictions;
+mod tolerance;
 mod versions;
 
 pub use files::FileReport;
 pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
 pub use restrictions::MissingRestriction;
+pub use tolerance::RelayedLink;
 
 use crate::create::compute_placement;
 use crate::recovery::describe_conflict;

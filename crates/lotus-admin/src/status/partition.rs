@@ -1,5 +1,6 @@
 //! The state of one replica group, merged from the answers of its nodes.
 
+use super::tolerance::{Redundancy, RelayedLink, list_relayed_links};
 use super::{DIVERGENCE_WARNING, NodeReport, format_variant};
 use lotus_days::WaitCause;
 use lotus_node::NodeStatus;
@@ -39,6 +40,12 @@ pub struct PartitionSummary {
     pub is_settled: bool,
     /// How many more of its voters can fail at once, whichever they are. It is 0 without a leader.
     pub tolerated_failure_count: usize,
+    /// The nodes of which none can stop now.
+    #[serde(skip)]
+    essential_nodes: Vec<u16>,
+    /// The links between its replicas that depend on a relay.
+    #[serde(skip)]
+    pub relayed_links: Vec<RelayedLink>,
     /// In order of preference as leader.
     pub replicas: Vec<ReplicaSummary>,
 }
@@ -106,9 +113,17 @@ impl PartitionSummary {
             && (self.replicas.iter().any(is_waiting) || self.find_node_awaiting_choice().is_some())
     }
 
-    /// Returns whether the group keeps a quorum of ready voters without `node`.
+    /// Returns whether the group keeps a connected quorum that accepts orders without `node`.
+    pub fn has_quorum_without(&self, node: u16) -> bool {
+        !self.essential_nodes.contains(&node)
+    }
+
+    /// Like [`has_quorum_without`](Self::has_quorum_without), but a group that survives no failure
+    /// also needs a replica that is about to return.
     pub fn can_spare_node(&self, node: u16) -> bool {
-        self.tolerated_failure_count > 0 || self.replicas.iter().all(|replica| replica.node != node)
+        let is_returning = |replica: &ReplicaSummary| replica.node == node && !replica.is_ready();
+        self.has_quorum_without(node)
+            && (self.tolerated_failure_count > 0 || !self.replicas.iter().any(is_returning))
     }
 
     /// Returns the elected replica's node if it awaits a choice about unconfirmed requests.
@@ -281,14 +296,10 @@ pub fn has_working_disks(leader: &GroupStatus) -> bool {
     !is_impaired(leader.readiness) && (has_quorum || !is_affected)
 }
 
-/// Two paired voters share a vote, which the failure of either removes.
-fn count_tolerated_failures(leader: &GroupStatus, ready_nodes: &[NodeId]) -> usize {
-    let is_ready = |node: &NodeId| ready_nodes.contains(node);
-    let single_voters = leader.voters.iter().filter(|node| !leader.paired_voters.contains(node));
-    let pair =
-        (!leader.paired_voters.is_empty()).then(|| leader.paired_voters.iter().all(is_ready));
-    let votes = Vec::from_iter(single_voters.map(is_ready).chain(pair));
-    votes.iter().filter(|&&is_ready| is_ready).count().saturating_sub(votes.len() / 2 + 1)
+/// Returns whether any replica of the node reports a stalled disk, which they all share.
+fn has_stalled_disk(status: &NodeStatus) -> bool {
+    let mut replicas = status.partitions.iter().map(|partition| &partition.replica);
+    replicas.any(|replica| !replica.is_learner && replica.readiness == Readiness::Stalled)
 }
 
 /// `nodes` is indexed by node id.
@@ -374,7 +385,26 @@ pub(super) fn summarize_group(
     let is_unknown = leader.is_none()
         && 2 * possible_followers.count() > layout.placement.get_voters(group).len();
     let replicas = Vec::from_iter(voters.iter().map(summarize_replica));
-    let ready_nodes = replicas.iter().filter(|it| it.is_ready()).map(|it| NodeId(it.node));
+    // The control group commits on a disk that is low on space, but a partition refuses orders.
+    let is_working = |&replica: &&ReplicaSummary| {
+        let view = voters.iter().find(|(node, _)| *node == replica.node).and_then(|it| it.1);
+        let is_low = view.is_some_and(|view| view.replica.readiness == Readiness::LowOnSpace);
+        replica.is_ready()
+            && (group == CONTROL_GROUP || !is_low)
+            && !get_status(replica.node).is_some_and(has_stalled_disk)
+    };
+    let hosts = Vec::from_iter(replicas.iter().map(|replica| replica.node));
+    let relayed_links = list_relayed_links(&hosts, nodes);
+    let redundancy = leader_view.map(|leader| Redundancy {
+        leader,
+        working_nodes: replicas.iter().filter(is_working).map(|it| NodeId(it.node)).collect(),
+        relayed_links: &relayed_links,
+    });
+    let is_essential = |&node: &u16| {
+        !redundancy.as_ref().is_some_and(|group| group.has_quorum_without(&[NodeId(node)]))
+    };
+    let relays = relayed_links.iter().map(|link| link.relay);
+    let essential_nodes = hosts.into_iter().chain(relays).filter(is_essential).collect();
     PartitionSummary {
         id: PartitionId(group.0),
         leader,
@@ -395,8 +425,9 @@ pub(super) fn summarize_group(
         term,
         commit_index,
         is_settled,
-        tolerated_failure_count: leader_view
-            .map_or(0, |leader| count_tolerated_failures(leader, &Vec::from_iter(ready_nodes))),
+        tolerated_failure_count: redundancy.map_or(0, |group| group.count_tolerated_failures()),
+        essential_nodes,
+        relayed_links,
         replicas,
     }
 }
@@ -432,6 +463,8 @@ mod tests {
             commit_index: 1,
             is_settled: false,
             tolerated_failure_count: 0,
+            essential_nodes: Vec::new(),
+            relayed_links: Vec::new(),
             replicas: states.map(create_replica).into(),
         }
     }
@@ -455,26 +488,6 @@ mod tests {
         let text = partition.describe_wait();
 
         assert_eq!(text, "nodes [1], without which a command that panics cannot be skipped");
-    }
-
-    #[test]
-    fn counts_the_failures_that_leave_a_quorum_of_ready_voters() {
-        let convert = |ids: &[u16]| Vec::from_iter(ids.iter().copied().map(NodeId));
-        for (voter_count, paired_ids, ready_ids, expected) in [
-            (3, &[][..], &[0, 1, 2, 7][..], 1),
-            (3, &[], &[0, 1], 0),
-            (4, &[], &[0, 1, 2, 3], 1),
-            (5, &[], &[0, 1, 2, 3, 4], 2),
-            (5, &[], &[0, 1, 2, 3], 1),
-            (4, &[2, 3], &[0, 1, 2, 3], 1),
-            (4, &[2, 3], &[0, 1, 2], 0),
-        ] {
-            let voters = (0..voter_count).map(NodeId).collect();
-            let leader =
-                GroupStatus { voters, paired_voters: convert(paired_ids), ..Default::default() };
-
-            assert_eq!(count_tolerated_failures(&leader, &convert(ready_ids)), expected);
-        }
     }
 
     #[test]

@@ -36,6 +36,7 @@ mod secrets;
 mod security;
 mod soup;
 mod standby;
+mod stoppable_nodes;
 mod storage;
 mod stream;
 mod tls_failover;

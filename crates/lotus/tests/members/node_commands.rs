@@ -13,7 +13,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-fn start_venue(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
+pub(crate) fn start_venue(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         settings.fault_injection = true;
         settings.set("leader_return_delay", "100ms").unwrap();
@@ -91,7 +91,7 @@ fn restarts_a_node_whose_own_replicas_are_lagging() {
 }
 
 /// Injects the fault `kind` into one link, and returns the node that then relays it.
-fn inject_link_fault(venue: &Venue, kind: &str) -> NodeId {
+pub(crate) fn inject_link_fault(venue: &Venue, kind: &str) -> NodeId {
     let output = venue.run_operator_command(&format!("fault {kind}:link={SYMBOL}"), 0);
     let list = &output[output.find('[').unwrap()..=output.find(']').unwrap()];
     let [first, second]: [u16; 2] = serde_json::from_str(list).unwrap();
@@ -149,7 +149,7 @@ fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
 
 /// Restarts `nodes` with a `disk_reserve_size` of `factor` times the available space. The cluster
 /// file keeps that value.
-fn restart_with_reserve(venue: &Venue, nodes: &[u16], factor: u64) {
+pub(crate) fn restart_with_reserve(venue: &Venue, nodes: &[u16], factor: u64) {
     venue.cluster.stop_nodes(nodes).unwrap();
     let mut settings = venue.cluster.get_config().settings.clone();
     let available_size = lotus_journal::FileSystem::read_available_bytes(

@@ -3,14 +3,16 @@
 use super::nodes::{find_member, open_cluster, wait_until};
 use super::stalled_replicas::StalledReplicas;
 use crate::output::print_result;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use lotus_admin::{
-    AdminClient, ClusterStatus, NodeAdministration, PartitionSummary, ReplicaSummary,
+    AdminClient, ClusterStatus, NodeAdministration, PartitionSummary, RelayedLink, ReplicaSummary,
 };
 use lotus_config::{ClusterConfig, NodeConfig};
+use lotus_journal::DiskLevel;
 use lotus_transport::REPLICATION_FACTOR;
 use lotus_types::NodeId;
 use serde_json::json;
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -62,7 +64,7 @@ pub(super) fn restart_cluster(options: &Options, ids: &[u16]) -> Result<()> {
         false => ids.iter().map(|&id| find_member(&cluster, id)).collect::<Result<Vec<_>>>()?,
     };
     // A restart can free a full disk, for which the other nodes would wait.
-    nodes.sort_by_key(|node| !cluster.status.is_disk_full(node.id));
+    nodes.sort_by_key(|node| Reverse(get_disk_level(&cluster.status, node.id).max(DiskLevel::Low)));
     for node in &nodes {
         check_redundancy(&cluster.status, node.id)?;
     }
@@ -142,7 +144,8 @@ fn wait_until_stoppable(
 ) -> Result<()> {
     let check_status = |status: &ClusterStatus| {
         check_readiness(status, stalls, node, Stage::BeforeStop)?;
-        check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))
+        check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))?;
+        check_quorums(status, node)
     };
     repeat_until_timeout(timeout_seconds, |get_remaining_seconds| {
         let failed_nodes = cluster.probe_disks();
@@ -237,30 +240,36 @@ fn check_peer_disks(
     Ok(())
 }
 
-/// Returns whether either end of the link between `nodes` reports that it needs no relay.
-fn has_direct_fallback(status: &ClusterStatus, nodes: [u16; 2]) -> bool {
-    let answers = status.iterate_answers().filter(|(report, _)| nodes.contains(&report.id));
-    (answers.flat_map(|(_, view)| &view.membership.links))
-        .any(|link| nodes.contains(&link.node.0) && link.has_direct_fallback)
-}
-
 /// Fails if two other replicas of `group` reach each other within `order_deadline` only through
 /// `node`.
-fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> Result<()> {
-    let is_replica = |id: u16| group.replicas.iter().any(|replica| replica.node == id);
-    for (report, view) in status.iterate_answers().filter(|(report, _)| is_replica(report.id)) {
-        for link in view.membership.links.iter().filter(|link| is_replica(link.node.0)) {
-            let is_relayed = link.relay.is_some_and(|relay| relay.0 == node);
-            ensure!(
-                !is_relayed || has_direct_fallback(status, [report.id, link.node.0]),
-                "node {node} relays the link between nodes {} and {}, whose direct path is cut or \
-                 slower than order_deadline",
-                report.id,
-                link.node
-            );
-        }
+fn check_relays(group: &PartitionSummary, node: u16) -> Result<()> {
+    match group.relayed_links.iter().find(|link| link.relay == node) {
+        Some(RelayedLink { nodes: [first, second], .. }) => bail!(
+            "node {node} relays the link between nodes {first} and {second}, whose direct path is \
+             cut or slower than order_deadline"
+        ),
+        None => Ok(()),
     }
-    Ok(())
+}
+
+fn get_disk_level(status: &ClusterStatus, node: u16) -> DiskLevel {
+    let answer = status.nodes.get(usize::from(node)).and_then(|it| it.parsed_status.as_ref());
+    answer.map_or(DiskLevel::Normal, |answer| answer.disk.level)
+}
+
+/// Fails if a partition that accepts orders would depend on a critical disk without `node`.
+fn check_quorums(status: &ClusterStatus, node: u16) -> Result<()> {
+    let is_critical = |it: &ReplicaSummary| get_disk_level(status, it.node) == DiskLevel::Critical;
+    let mut groups = (status.partitions.iter())
+        .filter(|group| group.is_trading && group.replicas.iter().any(is_critical));
+    groups.try_for_each(|group| {
+        ensure!(
+            group.has_quorum_without(node),
+            "without node {node}, no quorum with free and working disks remains: {}",
+            group.describe_group()
+        );
+        Ok(())
+    })
 }
 
 fn check_readiness(
@@ -304,7 +313,7 @@ fn check_readiness(
             "{}{remark}",
             group.describe_group()
         );
-        check_relays(status, group, node)
+        check_relays(group, node)
     })
 }
 

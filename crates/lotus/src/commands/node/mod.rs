@@ -98,11 +98,11 @@ impl RunningNode {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (mut config, node_id) = ClusterConfig::load_node(&arguments.config, arguments.node)?;
-    if arguments.is_check_only {
-        return check_start(&config, node_id);
-    }
     let cpus = arguments.cpus;
     let thread_count = select_thread_count(&config, node_id, &cpus)?;
+    if arguments.is_check_only {
+        return check_start(&config, node_id, thread_count);
+    }
     cpus.iter().try_for_each(|&cpu| lotus_admin::avoid_pinned_cpus(cpu))?;
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
@@ -198,10 +198,10 @@ fn hand_over_groups(running: &mut RunningNode) -> Result<()> {
 }
 
 /// Performs the steps of a start that need neither the node's ports nor its directory lock.
-fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
+fn check_start(config: &ClusterConfig, node_id: u16, thread_count: usize) -> Result<()> {
     upgrade::check_rolling_upgrade(config, node_id)?;
     options::create_driver_options(config, node_id)?;
-    let control_options = options::create_node_options(config, node_id, 1)?.control;
+    let control_options = options::create_node_options(config, node_id, thread_count)?.control;
     let directory = &config.nodes[usize::from(node_id)].data_directory;
     let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
     let file_system = Arc::new(OsFileSystem);

@@ -3,6 +3,7 @@
 
 mod authentication;
 mod backup;
+mod disk_monitor;
 mod faults;
 mod file_monitor;
 mod health;
@@ -121,6 +122,7 @@ pub(super) fn start_server(
         threads: Default::default(),
     };
     retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
+    disk_monitor::start_monitor(api.clone(), &config.settings)?;
     site::start_link(api.clone(), config)?;
     let router = Router::new()
         .merge(backup::create_routes())

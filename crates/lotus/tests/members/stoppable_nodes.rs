@@ -1,0 +1,80 @@
+//! The nodes that `lotus status` calls safe to stop, beside faults that leave every node running.
+
+use crate::node_commands::{inject_link_fault, restart_with_reserve, start_venue};
+use crate::venue::*;
+use lotus_testing::{list_files, run_tool, wait_until};
+use std::process::Command;
+
+/// Waits until only `expected` are stoppable.
+#[track_caller]
+fn wait_for_stoppable_nodes(venue: &Venue, expected: &[u16]) {
+    venue.wait_for_status(|status| {
+        status.is_trading
+            && (status.tolerated_failure_count, &status.stoppable_nodes[..]) == (0, expected)
+    });
+}
+
+#[test]
+fn calls_only_the_ends_of_a_relayed_link_stoppable() {
+    let venue = start_venue(|_| {});
+
+    let relay = inject_link_fault(&venue, "cut");
+
+    wait_for_stoppable_nodes(&venue, &Vec::from_iter((0..3).filter(|&node| node != relay.0)));
+}
+
+#[test]
+fn stops_only_the_node_whose_disk_is_critical() {
+    let venue = start_venue(|_| {});
+
+    restart_with_reserve(&venue, &[2], 2);
+
+    wait_for_stoppable_nodes(&venue, &[2]);
+    // The command fails if it runs, so that no node is ever stopped.
+    let command = "admin rolling-restart --node 0 --timeout 0 --command false";
+    wait_until(|| venue.run_operator_command(command, 1).contains("no quorum with free"));
+}
+
+#[test]
+fn notices_the_hung_disk_of_an_idle_node_unasked() {
+    let venue = start_venue(|_| {});
+    // A replica writes its last commit index some ticks after the last entry.
+    std::thread::sleep(venue.cluster.get_config().settings.election_timeout);
+
+    venue.run_operator_command("fault slow-disk=600000:node=2", 0);
+
+    wait_for_stoppable_nodes(&venue, &[]);
+    wait_until(|| venue.send_http(2, "GET /ready", &[]).body.contains("has stalled"));
+    venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+/// Opening a FIFO that has no writer blocks, as a read from a hung disk does.
+#[test]
+fn notices_a_hung_read_unasked() {
+    let venue = start_venue(|_| {});
+    venue.run_command(&format!("order new sell AAPL 1 99 {RETRIES}"), 0);
+    venue.run_operator_command("admin end-day", 0);
+    let config = venue.cluster.get_config();
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let directory = config.nodes[2].data_directory.join(format!("group-{partition}"));
+    let list_snapshots = || {
+        let mut paths = list_files(&directory);
+        paths.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with("snapshot-"));
+        paths.retain(|path| path.extension().is_none());
+        paths
+    };
+    wait_until(|| !list_snapshots().is_empty());
+    for path in list_snapshots() {
+        std::fs::remove_file(&path).unwrap();
+        run_tool(Command::new("mkfifo").arg(path));
+    }
+    let client = venue.cluster.get_admin_client(2).with_timeout(std::time::Duration::from_secs(1));
+    let query = serde_json::json!({ "max_count": 1 });
+
+    let result =
+        client.post_json::<serde_json::Value>(&format!("/partitions/{partition}/orders"), &query);
+
+    assert!(format!("{:#}", result.unwrap_err()).contains("time"));
+    wait_until(|| venue.send_http(2, "GET /ready", &[]).body.contains("has stalled"));
+    venue.cluster.kill_nodes(&[2]).unwrap();
+}
