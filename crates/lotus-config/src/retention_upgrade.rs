@@ -37,6 +37,16 @@ impl PendingRetention {
         Self { has_discard_flag: self.has_discard_flag && !is_flag_set, ..self }
     }
 
+    /// Gives `target` the values that `source` has for the pending settings.
+    pub fn copy_pending(self, source: &Settings, target: &mut Settings) {
+        if self.has_day_count {
+            target.retained_days = source.retained_days;
+        }
+        if self.has_discard_flag {
+            target.discard_unarchived_days = source.discard_unarchived_days;
+        }
+    }
+
     /// Like [`Settings::format_venue_settings`], but the pending settings stay pending.
     pub fn format_settings(self, settings: &Settings) -> String {
         let mut table = settings.create_venue_table();

@@ -22,6 +22,13 @@ async function checkLogin(page) {
 
 /** @param {Page} page */
 async function checkInstrument(page) {
+  for (const name of ["OPTN  270115C00150000", "OPTN  270115P00150000"]) {
+    await page.getByLabel("Symbol").clear();
+    await page.getByLabel("Symbol").pressSequentially(name);
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#quote", name.slice(6));
+    assert.equal(await page.locator("#quote b").first().innerText(), name);
+  }
   await page.getByLabel("Symbol").fill("aapl");
   await page.keyboard.press("Enter");
   await waitForText(page, "#depth", "187.50");

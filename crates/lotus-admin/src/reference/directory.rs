@@ -74,6 +74,15 @@ impl Directory {
         Ok(file_settings.with_venue_settings(self.get_settings_text()?)?)
     }
 
+    /// Returns the settings that a cluster file with `file_settings` should have. Those that an upgrade
+    /// has yet to take from the nodes' files stay as they are.
+    pub fn resolve_file_settings(&self, file_settings: &Settings) -> Result<Settings> {
+        let mut settings = self.resolve_settings(file_settings)?;
+        PendingRetention::parse(self.get_settings_text()?)
+            .copy_pending(file_settings, &mut settings);
+        Ok(settings)
+    }
+
     /// Applies `overrides` to the venue settings. Returns the change and the new settings.
     pub fn prepare_settings_change(
         &self,

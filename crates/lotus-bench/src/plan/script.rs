@@ -41,8 +41,24 @@ const TIME_IN_FORCE: usize = 10;
 /// The additional column of `lotus journal export`.
 const SEQUENCE: usize = 11;
 /// Exported requests that change no book by themselves. Each order that one removed has its own row.
-const SKIPPED_EXPORT_ACTIONS: [&str; 5] =
-    ["mass_cancel", "engage_kill_switch", "release_kill_switch", "status", "mass_status"];
+const SKIPPED_EXPORT_ACTIONS: [&str; 14] = [
+    "mass_cancel",
+    "engage_kill_switch",
+    "release_kill_switch",
+    "status",
+    "mass_status",
+    "mass_quote",
+    "quote_cancel",
+    "set_quote_limits",
+    "reset_quote_protection",
+    "kill_switch_status",
+    "engage_group_kill_switch",
+    "release_group_kill_switch",
+    "set_limit",
+    "risk_status",
+];
+/// Exported orders that would trade differently without their options, which a script lacks.
+const UNSUPPORTED_EXPORT_ACTIONS: [&str; 2] = ["new_stop", "new_with_options"];
 
 const MAX_TIME_NS: u64 = 86_400_000_000_000;
 
@@ -80,6 +96,12 @@ fn parse_side(row: &Row) -> Result<Side, ConfigError> {
     parse_choice(row, SIDE, &choices)
 }
 
+/// An exported quote has a reserved id, and becomes an order with the second id after that.
+fn parse_order_id(row: &Row, column: usize) -> Result<OrderId, ConfigError> {
+    let order_id = OrderId(row.parse_integer(column)?);
+    Ok(if order_id.is_quote() { OrderId(order_id.0 + 2) } else { order_id })
+}
+
 fn parse_new(row: &Row) -> Result<Action, ConfigError> {
     let price = (!row.is_empty(PRICE)).then(|| row.parse_integer(PRICE)).transpose()?.map(Price);
     let choices = [
@@ -89,7 +111,7 @@ fn parse_new(row: &Row) -> Result<Action, ConfigError> {
         ("gtc", TimeInForce::GoodTillCancel),
     ];
     Ok(Action::New {
-        order_id: OrderId(row.parse_integer(ORDER_ID)?),
+        order_id: parse_order_id(row, ORDER_ID)?,
         side: parse_side(row)?,
         price,
         quantity: Quantity(row.parse_integer(QUANTITY)?),
@@ -103,14 +125,14 @@ fn parse_new(row: &Row) -> Result<Action, ConfigError> {
 }
 
 fn parse_cancel(row: &Row) -> Result<Action, ConfigError> {
-    Ok(Action::Cancel { order_id: OrderId(row.parse_integer(ORDER_ID)?), side: parse_side(row)? })
+    Ok(Action::Cancel { order_id: parse_order_id(row, ORDER_ID)?, side: parse_side(row)? })
 }
 
 fn parse_replace(row: &Row) -> Result<Action, ConfigError> {
     let new_id_column = if row.is_empty(NEW_ORDER_ID) { ORDER_ID } else { NEW_ORDER_ID };
     Ok(Action::Replace {
-        order_id: OrderId(row.parse_integer(ORDER_ID)?),
-        new_order_id: OrderId(row.parse_integer(new_id_column)?),
+        order_id: parse_order_id(row, ORDER_ID)?,
+        new_order_id: parse_order_id(row, new_id_column)?,
         side: parse_side(row)?,
         price: Price(row.parse_integer(PRICE)?),
         quantity: Quantity(row.parse_integer(QUANTITY)?),
@@ -159,7 +181,17 @@ impl Script {
     fn read_export(path: &Path, mut reader: TableReader) -> Result<Self, ConfigError> {
         let mut script = Self::default();
         while let Some(row) = reader.read_row()? {
-            if !SKIPPED_EXPORT_ACTIONS.contains(&row.get_text(ACTION)?) {
+            let action = row.get_text(ACTION)?;
+            if UNSUPPORTED_EXPORT_ACTIONS.contains(&action) {
+                let cause = format!(
+                    "action {action:?} is an order with options, which a script cannot send; remove \
+                     such rows if other trades are acceptable"
+                );
+                return Err(row.create_error(cause));
+            }
+            // The script's venue lacks the limit or halt for which an order was rejected.
+            let is_rejected = ["new", "replace"].contains(&action) && row.is_empty(SEQUENCE);
+            if !is_rejected && !SKIPPED_EXPORT_ACTIONS.contains(&action) {
                 script.add_row(&row, row.parse_integer(TIME_NS)?)?;
             }
         }
@@ -305,6 +337,31 @@ mod tests {
 
         let action = Action::create_replace(OrderId(7), Side::Buy, Price(1100), Quantity(5));
         assert_eq!(steps[0].operation, Operation::Send { symbol_index: 0, action });
+    }
+
+    #[test]
+    fn skips_or_refuses_the_exported_rows_that_a_script_cannot_send() {
+        let read_export = |rows: &str| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, format!("{},sequence\n{rows}", SCRIPT_COLUMNS.join(",")))
+                .unwrap();
+            Script::read(file.path())
+        };
+        let rows = format!(
+            "1,4,1,mass_quote,0,,ACME,,,,,\n1,4,1,new,{},,ACME,B,10,5,day,1\n\
+             2,4,1,set_limit,0,,*0,,,,,\n3,4,1,new,7,,ACME,S,10,5,day,\n",
+            OrderId::BID_QUOTE
+        );
+
+        let steps = read_export(&rows).unwrap().steps;
+        let error = read_export("1,4,1,new_stop,7,,ACME,B,10,5,day,\n").unwrap_err().to_string();
+
+        assert!(
+            matches!(&steps[..], [Step { operation: Operation::Send { action, .. }, .. }]
+                if !action.get_order_id().is_quote()),
+            "{steps:?}"
+        );
+        assert!(error.contains("an order with options"), "{error}");
     }
 
     #[test]

@@ -220,7 +220,18 @@ impl Client {
         action: ProtectionAction,
         timeout: Duration,
     ) -> Result<u64, ClientError> {
+        Ok(self.fetch_reports_everywhere(action, timeout)?.0)
+    }
+
+    /// Like [`submit_everywhere`](Self::submit_everywhere), and also returns the report with which
+    /// each partition has answered, in order of partition.
+    pub fn fetch_reports_everywhere(
+        &mut self,
+        action: ProtectionAction,
+        timeout: Duration,
+    ) -> Result<(u64, Vec<Report>), ClientError> {
         let deadline = self.driver.poller.get_time() + convert_to_ns(timeout);
+        let mut reports = BTreeMap::new();
         let partition_count = self.get_partition_count();
         let mut unsent = Vec::from_iter((0..partition_count).rev().map(PartitionId));
         let (mut sent, mut canceled_count) = (BTreeMap::new(), 0);
@@ -245,7 +256,8 @@ impl Client {
             for event in self.driver.events.split_off(checked_count) {
                 match (event.get_resolved_request_id().and_then(|id| sent.remove(&id)), event) {
                     (None, event) => self.driver.events.push_back(event),
-                    (_, SessionEvent::Report { report, .. }) => {
+                    (Some(partition), SessionEvent::Report { report, .. }) => {
+                        reports.insert(partition, report);
                         if let ReportKind::MassCanceled { canceled_count: count, .. }
                         | ReportKind::KillSwitchState { canceled_count: count, .. } = report.kind
                         {
@@ -263,7 +275,7 @@ impl Client {
             }
             checked_count = self.driver.events.len();
         }
-        Ok(canceled_count)
+        Ok((canceled_count, reports.into_values().collect()))
     }
 
     /// Returns an `OrderStatus` for each live order of the session in `symbol`, which may be a

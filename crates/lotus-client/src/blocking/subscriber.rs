@@ -83,6 +83,7 @@ impl Subscriber {
             let Some(SubscriberEvent::Trades(page @ TradePage { end, .. })) = reply else {
                 return Err(self.driver.create_timeout_error("page of trades", timeout).into());
             };
+            self.driver.fetch_names(page.trades.iter().map(|trade| trade.report.symbol).collect());
             visit(page)?;
             (day_number, cursor) = (end.day_number, end.cursor);
             if end.is_last {

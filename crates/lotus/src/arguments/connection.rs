@@ -137,8 +137,9 @@ impl ConnectionArguments {
     }
 
     fn find_login(&self, config: &ClusterConfig) -> anyhow::Result<Credentials> {
-        let logins = config.load_reference_data()?.logins;
-        let login = logins.iter().find(|login| self.session.is_none_or(|id| login.session.0 == id));
+        let rows = config.load_login_rows(None, |_| None)?;
+        let mut logins = rows.iter().filter_map(lotus_config::LoginRow::get_login);
+        let login = logins.find(|login| self.session.is_none_or(|id| login.session.0 == id));
         let login = login.with_context(|| {
             let suffix = self.session.map(|id| format!(" for session {id}")).unwrap_or_default();
             format!(

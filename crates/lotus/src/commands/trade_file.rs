@@ -26,7 +26,11 @@ pub fn run(Arguments { path, day_number, connection }: Arguments) -> Result<()> 
     let add_page = |TradePage { trades, end }| {
         last_day_number = end.current_day_number.max(last_day_number);
         let origin = (end.day_number, end.generation_id);
-        trades.into_iter().try_for_each(|trade| file.add_side(origin, trade, None))
+        trades.into_iter().try_for_each(|trade| {
+            let symbol = trade.report.symbol;
+            ensure!(!symbol.lacks_name(), "no node has sent the name of {symbol}; try again");
+            file.add_side(origin, trade, None)
+        })
     };
     let TradePageEnd { day_number, has_day_ended, .. } =
         subscriber.fetch_trades(day_number.unwrap_or(0), connection.timeout, add_page)?;

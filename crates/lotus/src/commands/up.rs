@@ -151,8 +151,8 @@ fn print_usage(config: &ClusterConfig, arguments: &Arguments, role: Option<&str>
     );
     let records = venue.iter().flat_map(lotus_admin::Directory::iterate_records);
     let instruments = Vec::from_iter(records.filter_map(|record| match record {
-        ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: false, .. }) => {
-            Some(instrument).filter(|instrument| !instrument.symbol.is_reserved())
+        ReferenceRecord::Listing(listing @ ListingRecord { is_delisted: false, .. }) => {
+            Some(listing).filter(|listing| !listing.instrument.symbol.is_reserved())
         }
         _ => None,
     }));
@@ -169,10 +169,10 @@ fn print_usage(config: &ClusterConfig, arguments: &Arguments, role: Option<&str>
         writeln!(output, "FIX 4.4 is at {address}; `lotus status` lists every gateway.")?;
     }
     writeln!(output, "  lotus status --dir {directory}")?;
-    if let Some(instrument) = instruments.first() {
+    if let Some(ListingRecord { instrument, reference_price, .. }) = instruments.first() {
         let (symbol, lot_size) = (instrument.symbol.format_argument(), instrument.lot_size);
-        let price = instrument.tick_size.0.saturating_mul(10_000);
-        let price = lotus_types::Price(price).format_decimal();
+        let default_price = lotus_types::Price(instrument.tick_size.0.saturating_mul(10_000));
+        let price = reference_price.unwrap_or(default_price).format_decimal();
         writeln!(output, "  lotus order --dir {directory} new buy {symbol} {lot_size} {price}")?;
         writeln!(output, "  lotus book --dir {directory} {symbol}")?;
     }

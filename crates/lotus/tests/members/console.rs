@@ -27,8 +27,10 @@ fn browser_trades_and_fails_every_node_of_the_demo() {
 
 #[test]
 fn browser_logs_in_to_a_node_and_operates_the_cluster() {
-    let symbols = (0..300).map(|index| format!("A/{index}").parse().unwrap());
-    let symbols: Vec<Symbol> = symbols.chain([SYMBOL, "_0".parse().unwrap()]).collect();
+    let symbols = (0..298).map(|index| format!("A/{index}").parse().unwrap());
+    let names = ["_0", "OPTN  270115C00150000", "OPTN  270115P00150000"];
+    let symbols: Vec<Symbol> =
+        symbols.chain([SYMBOL]).chain(names.map(|name| name.parse().unwrap())).collect();
     let venue = Venue::start_with(&symbols, |settings| {
         (settings.force_tls, settings.fault_injection, settings.threads) = (true, true, Some(2));
     });

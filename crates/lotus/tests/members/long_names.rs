@@ -38,6 +38,22 @@ fn prints_the_name_in_commands_that_were_not_given_it() {
 }
 
 #[test]
+fn writes_the_long_name_into_the_trade_file_of_a_member_without_the_directory() {
+    let venue = start_with_trade();
+    let (config, path) = (venue.cluster.get_config(), venue.directory.path().join("trades.csv"));
+    let address = config.nodes[0].feed_address;
+    let mut command = create_command(&format!("trade-file --session 0 --address {address}"));
+
+    capture_output(
+        command.arg(&path).env("LOTUS_SECRET", venue.get_credentials(0).secret.expose_hex()),
+        0,
+    );
+
+    let text = std::fs::read_to_string(path).unwrap();
+    assert_eq!(text.matches(NAME).count(), 2, "{text}");
+}
+
+#[test]
 fn keeps_the_name_in_exports_archives_and_a_restored_backup() {
     let (venue, output) = (start_with_trade(), tempfile::tempdir().unwrap());
     let [trades, backup, restored] =

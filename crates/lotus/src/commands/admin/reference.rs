@@ -135,7 +135,7 @@ pub struct LimitArguments {
     /// Live orders of one session in one partition
     #[arg(long, value_name = "COUNT")]
     max_open_orders: Option<u64>,
-    /// Value of the firm's trades in one partition and trading day, in currency units
+    /// Value of today's trades plus the live orders, in all partitions together, in currency units
     #[arg(long, value_name = "VALUE")]
     max_traded_notional: Option<u64>,
     /// Orders, replaces and status requests per second of one session

@@ -215,7 +215,13 @@ fn write_files(target: &Target) -> Result<()> {
         );
     }
     files.store_files(&config)?;
-    update_cluster_file(&config, &directory.resolve_settings(&config.settings)?)?;
+    let settings = directory.resolve_file_settings(&config.settings)?;
+    update_cluster_file(&config, &settings)?;
+    if !settings.compare_venue_settings(&directory.resolve_settings(&settings)?).is_empty() {
+        let text = "The files agree with the venue, except for the retention. It takes effect once \
+                    every matching node has started with retained_days, or with `lotus admin set`.";
+        return print_result(text, json!({ "differences": ["the retention is pending"] }));
+    }
     print_result("The files agree with the venue.", json!({ "differences": [] }))
 }
 

@@ -5,8 +5,8 @@ use anyhow::Result;
 use lotus_admin::OpenedJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
-    PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, Sequence,
-    SessionId, Side, Symbol, TimeInForce,
+    OrderOptions, PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind,
+    Sequence, SessionId, Side, Symbol, TimeInForce,
 };
 use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
@@ -141,18 +141,27 @@ impl<T: Display> Display for Field<T> {
     }
 }
 
-fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
+fn write_command(
+    output: &mut impl Write,
+    applied: &AppliedRequest,
+    new_name: &'static str,
+) -> io::Result<()> {
     let AppliedRequest { timestamp, session, firm, request, outcome, .. } = applied;
-    let action = format_action(request.symbol, request.action);
+    let action = format_named_action(request.symbol, request.action, new_name);
     let sequence = Field(outcome.ok().filter(|sequence| sequence.0 > 0));
     write!(output, "{timestamp},{session},{firm},{action},{sequence}")
 }
 
 /// Formats the script's columns from `action` to `time_in_force`.
 pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
+    format_named_action(symbol, action, "new")
+}
+
+/// `new_name` is the `action` of a new order.
+fn format_named_action(symbol: Symbol, action: Action, new_name: &'static str) -> impl Display {
     let (name, side, new_order_id, price, quantity, time_in_force) = match action {
         Action::New { side, price, quantity, time_in_force, .. } => {
-            ("new", Some(side), None, price, Some(quantity), Some(time_in_force))
+            (new_name, Some(side), None, price, Some(quantity), Some(time_in_force))
         }
         Action::Cancel { side, .. } => ("cancel", Some(side), None, None, None, None),
         Action::Replace { new_order_id, side, price, quantity, .. } => {
@@ -200,7 +209,7 @@ pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
 }
 
 pub fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
-    write_command(output, applied)?;
+    write_command(output, applied, "new")?;
     let options = match applied.request.action {
         Action::New { options, .. } => Some(options),
         _ => None,
@@ -241,14 +250,28 @@ fn write_phase(output: &mut impl Write, message: &FeedMessage) -> io::Result<()>
 
 /// A script has no dates and no auctions. The expiry of a good-till-date order is a `cancel` row.
 fn write_script_command(output: &mut impl Write, mut applied: AppliedRequest) -> io::Result<()> {
-    if let Action::New { time_in_force, .. } = &mut applied.request.action {
+    let mut new_name = "new";
+    if let Action::New { time_in_force, options, order_id, .. } = &mut applied.request.action {
+        let OrderOptions { display_quantity, is_post_only, self_trade_prevention, terms } =
+            *options;
+        // A script has no columns for these, and its reader refuses both names.
+        if terms.is_stop() {
+            new_name = "new_stop";
+        } else if display_quantity > 0
+            || is_post_only && !order_id.is_quote()
+            || self_trade_prevention.is_some()
+            || terms.min_quantity > 0
+            || terms.self_trade_group > 0
+        {
+            new_name = "new_with_options";
+        }
         if time_in_force.is_auction_only() {
             return Ok(());
         } else if *time_in_force == TimeInForce::GoodTillDate {
             *time_in_force = TimeInForce::GoodTillCancel;
         }
     }
-    write_command(output, &applied).and_then(|()| writeln!(output))
+    write_command(output, &applied, new_name).and_then(|()| writeln!(output))
 }
 
 fn format_side(side: Side) -> &'static str {

@@ -23,7 +23,6 @@ pub(super) fn print_statuses(
     let subject = match action {
         _ if lists_orders => "list the orders",
         Action::Protection(ProtectionAction::KillSwitchStatus) => "list the kill switches",
-        Action::Protection(ProtectionAction::SetLimit { .. }) => "set the limit",
         _ => "list the limits",
     };
     let mut reports = Vec::new();

@@ -2,9 +2,9 @@
 
 use super::request::SideArgument;
 use super::{EXIT_UNKNOWN, print_outcome};
-use crate::output::print_diagnostic;
+use crate::output::{describe_report, format_json, print_diagnostic};
 use lotus_client::ClientError;
-use lotus_types::{CancelScope, ProtectionAction, Symbol};
+use lotus_types::{CancelScope, ProtectionAction, Report, ReportKind, Symbol};
 use serde_json::json;
 use std::process::ExitCode;
 
@@ -76,11 +76,11 @@ impl Command {
 
 pub fn print_result(
     action: ProtectionAction,
-    result: Result<u64, ClientError>,
+    result: Result<(u64, Vec<Report>), ClientError>,
     is_json: bool,
 ) -> ExitCode {
-    let count = match result {
-        Ok(count) => count,
+    let (count, reports) = match result {
+        Ok(answers) => answers,
         // Any error can follow the requests to some partitions.
         Err(error) => {
             let is_rejected = matches!(error, ClientError::Rejected(_));
@@ -88,25 +88,55 @@ pub fn print_result(
             return ExitCode::from(if is_rejected { super::EXIT_REJECTED } else { EXIT_UNKNOWN });
         }
     };
-    let action = match action {
-        ProtectionAction::GroupKillSwitch { is_engaged, .. } => {
-            ProtectionAction::KillSwitch { is_engaged }
-        }
-        _ => action,
-    };
     let line = match action {
-        ProtectionAction::KillSwitch { is_engaged } if is_json => {
-            json!({ "type": "kill_switch_state", "canceled_count": count,
-                    "is_engaged_by_firm": is_engaged })
-            .to_string()
+        ProtectionAction::SetLimit { .. } => {
+            let lines = reports.iter().map(|report| match describe_report(report) {
+                (_, value) if is_json => format_json(value).expect("a JSON value serializes"),
+                (text, _) => format!("{} {text}", report.symbol),
+            });
+            Vec::from_iter(lines).join("\n")
+        }
+        ProtectionAction::KillSwitch { is_engaged }
+        | ProtectionAction::GroupKillSwitch { is_engaged, .. } => {
+            describe_switches(is_engaged, (count, &reports), is_json)
         }
         _ if is_json => json!({ "type": "mass_canceled", "canceled_count": count }).to_string(),
-        ProtectionAction::KillSwitch { is_engaged: false } => "kill switch released".to_owned(),
-        ProtectionAction::KillSwitch { .. } => {
-            format!("kill switch engaged: {count} orders canceled")
-        }
         _ => format!("mass cancel: {count} orders canceled"),
     };
     print_outcome(&line);
     ExitCode::SUCCESS
+}
+
+/// A switch counts as engaged if any partition's report says so.
+fn describe_switches(
+    is_engaging: bool,
+    (count, reports): (u64, &[Report]),
+    is_json: bool,
+) -> String {
+    let [mut firm, mut operator, mut group] = [false; 3];
+    for report in reports {
+        if let ReportKind::KillSwitchState {
+            is_engaged_by_firm,
+            is_engaged_by_operator,
+            is_engaged_by_group,
+            ..
+        } = report.kind
+        {
+            firm |= is_engaged_by_firm;
+            operator |= is_engaged_by_operator;
+            group |= is_engaged_by_group;
+        }
+    }
+    if is_json {
+        return json!({ "type": "kill_switch_state", "canceled_count": count,
+                       "is_engaged_by_firm": firm, "is_engaged_by_operator": operator,
+                       "is_engaged_by_group": group })
+        .to_string();
+    } else if is_engaging {
+        return format!("kill switch engaged: {count} orders canceled");
+    }
+    let switches = [("firm", firm), ("operator", operator), ("risk group", group)];
+    let remarks = switches.iter().filter(|(_, is_engaged)| *is_engaged);
+    let remarks = remarks.map(|(owner, _)| format!("; that of the {owner} is still engaged"));
+    format!("kill switch released{}", String::from_iter(remarks))
 }

@@ -110,15 +110,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let mut client = Client::log_in(options, None, arguments.connection.timeout)?;
     for action in earlier_actions {
-        if let result @ Err(_) = client.submit_everywhere(action, arguments.connection.timeout) {
+        let result = client.fetch_reports_everywhere(action, arguments.connection.timeout);
+        if result.is_err() {
             return Ok(mass_cancel::print_result(action, result, arguments.json));
         }
     }
     if let Action::Protection(
         ProtectionAction::MassStatus { .. }
         | ProtectionAction::KillSwitchStatus
-        | ProtectionAction::RiskStatus { .. }
-        | ProtectionAction::SetLimit { .. },
+        | ProtectionAction::RiskStatus { .. },
     ) = action
     {
         client.wait_for_start(symbol, arguments.connection.timeout)?;
@@ -126,7 +126,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let Some(symbol) = symbol else {
         let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };
-        let result = client.submit_everywhere(action, arguments.connection.timeout);
+        let result = client.fetch_reports_everywhere(action, arguments.connection.timeout);
         return Ok(mass_cancel::print_result(action, result, arguments.json));
     };
 

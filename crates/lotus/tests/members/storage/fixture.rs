@@ -257,3 +257,21 @@ fn keeps_each_retention_setting_that_an_operator_sets_during_the_upgrade() {
         });
     }
 }
+
+#[test]
+fn keeps_a_pending_retention_in_the_cluster_file() {
+    let directory =
+        extract_fixture(&get_repository_path(FIXTURE_DIRECTORY).join("format-3.tar.gz"));
+    assign_free_ports(&directory.path().join("cluster.toml"));
+    let cluster =
+        LocalCluster::open(directory.path()).unwrap().with_executable(crate::common::LOTUS);
+    start_node_with_retention(&cluster, 2, (None, false));
+    [0, 1].into_iter().for_each(|node| start_node_with_retention(&cluster, node, (Some(1), true)));
+    let venue = Venue::open(directory);
+
+    let text = venue.run_operator_command("admin write-files", 0);
+
+    assert!(text.contains("except for the retention"), "{text}");
+    let settings = lotus_admin::load_cluster_config(venue.directory.path()).unwrap().settings;
+    assert_eq!((settings.retained_days, settings.discard_unarchived_days), (Some(1), true));
+}
