@@ -40,6 +40,11 @@ impl RestartLease {
         }
         is_free
     }
+
+    /// Returns whether the lease of `command_id` is valid at `now`.
+    pub fn is_held_by(&self, command_id: u64, now: Instant) -> bool {
+        self.0.is_some_and(|(holder, expiry_time)| holder == command_id && now < expiry_time)
+    }
 }
 
 /// The earliest time at which one of a command's leases expires. It is a wall-clock time, because the
@@ -64,11 +69,11 @@ impl LeaseExpiry {
 }
 
 /// Waits up to `timeout` for the leases, and renews them during `restart`. Its argument returns
-/// whether they have been held without interruption.
+/// the command's id if they have been held without interruption.
 pub fn run_with_restart_lease<T>(
     config: &ClusterConfig,
     timeout: Duration,
-    restart: impl FnOnce(&dyn Fn() -> bool) -> Result<T>,
+    restart: impl FnOnce(&dyn Fn() -> Option<u64>) -> Result<T>,
 ) -> Result<T> {
     let command_id = getrandom::u64()?;
     let send_request = |is_held| {
@@ -98,7 +103,7 @@ pub fn run_with_restart_lease<T>(
             }
             let _ = send_request(false);
         });
-        restart(&renew_leases)
+        restart(&|| renew_leases().then_some(command_id))
     })
 }
 

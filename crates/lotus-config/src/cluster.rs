@@ -177,7 +177,8 @@ impl ClusterConfig {
 
     /// Reads and validates the instruments, firms and logins. It omits logins without a secret.
     pub fn load_reference_data(&self) -> Result<ReferenceData, ConfigError> {
-        let (instruments, reference_prices) = reference::read_instruments(&self.instruments_file)?;
+        let (instruments, reference_prices) =
+            reference::read_venue_instruments(&self.instruments_file)?;
         // Commands append a listed instrument, and symbols are written in upper case by convention.
         let is_known = |symbol: lotus_types::Symbol| symbol.to_string() == "TOTAL";
         reference::check_totals_row(&self.instruments_file, &instruments, is_known)?;

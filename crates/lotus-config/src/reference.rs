@@ -50,10 +50,25 @@ pub struct ReferenceData {
 /// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units), `lot_size` and
 /// optionally `reference_price`.
 pub fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
+    read_instrument_rows(path, MAX_INSTRUMENT_COUNT)
+}
+
+/// Like [`read_instruments`], for the file of an existing venue or a backup. Concurrent listings, or
+/// release 0.4.0, can have taken a venue beyond the limit.
+pub fn read_venue_instruments(
+    path: &Path,
+) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
+    read_instrument_rows(path, 2 * MAX_INSTRUMENT_COUNT)
+}
+
+fn read_instrument_rows(
+    path: &Path,
+    max_row_count: usize,
+) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
     let (mut prices, mut row_count) = (ReferencePrices::new(), 0);
     let instruments = read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
         row_count += 1;
-        if row_count > MAX_INSTRUMENT_COUNT {
+        if row_count > max_row_count {
             let cause = format!("the file exceeds the limit of {MAX_INSTRUMENT_COUNT} instruments");
             return Err(row.create_error(cause));
         }

@@ -279,6 +279,7 @@ fn refuses_a_file_with_more_instruments_than_the_limit() {
     let error = lotus_config::read_instruments(file.path()).unwrap_err().to_string();
 
     assert!(error.contains("2000002") && error.contains("limit of 2000000 instruments"), "{error}");
+    assert_eq!(lotus_config::read_venue_instruments(file.path()).unwrap().0.len(), 2_000_001);
 }
 
 #[test]
@@ -318,4 +319,15 @@ fn tells_to_save_a_workbook_as_csv() {
         let error = read_instruments(file.path()).unwrap_err().to_string();
         assert!(error.ends_with("save the sheet as CSV UTF-8"), "{error}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the column has no effect")]
+fn known_issue_unknown_columns_are_ignored() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "symbol,tick_size,lot_size,ref_price\nACME,0.01,1,20.00\n").unwrap();
+
+    let result = lotus_config::read_instruments(file.path());
+
+    assert!(!result.is_ok_and(|(_, prices)| prices.is_empty()), "the column has no effect");
 }

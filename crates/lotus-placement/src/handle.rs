@@ -254,6 +254,13 @@ impl Control {
         self.0.layout.borrow().clone()
     }
 
+    /// Returns whether more than `max_count` keys start with `prefix`. It is slow only if there are
+    /// that many keys in all, and then reads the others.
+    pub fn exceeds_key_count(&self, prefix: &str, max_count: usize) -> bool {
+        let records = self.0.records.borrow();
+        records.get_record_count() > max_count && records.count_prefixed_keys(prefix) > max_count
+    }
+
     /// Returns the record of `key`, if it was ever written.
     pub fn get_record(&self, key: &str) -> Option<Record> {
         self.0.records.borrow().get_record(key).cloned()

@@ -48,6 +48,14 @@ impl Records {
         self.by_key.len()
     }
 
+    /// Returns how many keys start with `prefix`, in a time that grows only with the other keys.
+    pub fn count_prefixed_keys(&self, prefix: &str) -> usize {
+        let keys = || self.by_key.into_iter().map(|(key, _)| &**key);
+        let earlier_count = keys().take_while(|&key| key < prefix).count();
+        let is_later = |&key: &&str| key > prefix && !key.starts_with(prefix);
+        self.by_key.len() - earlier_count - keys().rev().take_while(is_later).count()
+    }
+
     pub fn get_record(&self, key: &str) -> Option<&Record> {
         self.by_key.get(key)
     }

@@ -1,6 +1,7 @@
 //! Changes to the reference data, and the rules that they must keep.
 
 use super::event::MAX_EVENT_LENGTH;
+use super::record::KEY_PREFIX;
 use super::{
     BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
 };
@@ -219,7 +220,7 @@ impl Reference {
     ) -> Result<PreparedChange, ReferenceError> {
         let (mut changes, mut prepared) =
             (changes.into_iter().peekable(), PreparedChange::default());
-        let (mut stored_keys, mut length) = (BTreeSet::new(), 0);
+        let (mut stored_keys, mut length, mut new_listing_count) = (BTreeSet::new(), 0, 0);
         let apply_change = |change: ReferenceChange, current: Option<_>, writes: &mut Vec<_>| {
             let (key, is_outdated) = (change.get_key(), is_outdated(&change));
             let record = change.create_record(self, current.clone()).map_err(ReferenceError)?;
@@ -259,7 +260,10 @@ impl Reference {
                 }
                 writes.push(self.create_write(stored_key, &page));
             } else if let Some(change) = changes.next() {
-                let record = apply_change(change, self.find_record(key), &mut writes)?;
+                let current = self.find_record(key);
+                new_listing_count +=
+                    usize::from(current.is_none() && matches!(key, RecordKey::Instrument(_)));
+                let record = apply_change(change, current, &mut writes)?;
                 writes.push(self.create_write(stored_key, &record));
                 records.push(record);
             }
@@ -276,7 +280,23 @@ impl Reference {
             prepared.writes.extend(writes);
             prepared.records.extend(records);
         }
-        Ok(prepared)
+        self.check_instrument_count(new_listing_count).map(|()| prepared)
+    }
+
+    /// Fails if `new_count` further listings exceed the limit. The initial import must accept whatever
+    /// a backup has.
+    fn check_instrument_count(&self, new_count: usize) -> Result<(), ReferenceError> {
+        let (prefix, limit) = (format!("{KEY_PREFIX}instrument/"), self.max_instrument_count.get());
+        match new_count > 0
+            && self.is_imported()
+            && self.control.exceeds_key_count(&prefix, limit.saturating_sub(new_count))
+        {
+            true => Err(ReferenceError(format!(
+                "{new_count} more instruments would exceed the limit of {limit}, which includes \
+                 delisted ones"
+            ))),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn get_stored_version(&self, key: &str) -> u64 {

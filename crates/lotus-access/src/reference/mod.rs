@@ -85,6 +85,8 @@ pub struct Reference {
     pub cluster_id: [u8; 16],
     /// The source of the records.
     pub control: Control,
+    /// The listings, including delisted ones, at which a new one is rejected. Only tests lower it.
+    pub max_instrument_count: Cell<usize>,
     parser: Rc<RulesParser>,
     protection: Cell<ProtectionOptions>,
     restrictions: RefCell<restrictions::RestrictionRecords>,
@@ -105,6 +107,7 @@ impl Reference {
             logins: Rc::new(Logins::new(control.clone())),
             cluster_id,
             control,
+            max_instrument_count: Cell::new(lotus_types::MAX_INSTRUMENT_COUNT),
             parser,
             protection: Cell::default(),
             restrictions: RefCell::default(),

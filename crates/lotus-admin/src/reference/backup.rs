@@ -11,8 +11,8 @@ use crate::read_json;
 use anyhow::{Context, Result, bail};
 use lotus_access::{MissingRow, RecordKey, ReferenceRecord, SecretHashes};
 use lotus_config::{
-    ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_instruments,
-    read_login_rows, write_file,
+    ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_login_rows,
+    read_venue_instruments, write_file,
 };
 use lotus_types::FirmId;
 use serde::{Deserialize, Deserializer};
@@ -159,7 +159,7 @@ impl BackupReference {
     pub fn read(backup_directory: &Path, original_logins_file: Option<&Path>) -> Result<Self> {
         let [instruments, firms, logins] = TABLE_FILES.map(|name| backup_directory.join(name));
         let mut records = read_reference_records(&backup_directory.join(BACKUP_RECORDS_FILE))?;
-        let (instruments, reference_prices) = read_instruments(&instruments)?;
+        let (instruments, reference_prices) = read_venue_instruments(&instruments)?;
         let mut files = ReferenceFiles {
             instruments: Some(instruments),
             reference_prices,

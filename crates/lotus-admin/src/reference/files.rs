@@ -8,7 +8,7 @@ use lotus_access::{
 };
 use lotus_config::{
     ClusterConfig, Credential, Firm, LoginRow, ReferenceData, ReferencePrices, WriteMode,
-    format_login_rows, read_firms, read_instruments, write_file,
+    format_login_rows, read_firms, read_venue_instruments, write_file,
 };
 use lotus_types::{FirmId, Instrument, Secret, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,7 +55,8 @@ impl ReferenceFiles {
     /// Like [`load`](Self::load), but skips the logins file.
     pub fn load_without_logins(config: &ClusterConfig) -> Result<Self> {
         let ClusterConfig { instruments_file, firms_file, .. } = config;
-        let instruments = instruments_file.exists().then(|| read_instruments(instruments_file));
+        let instruments =
+            instruments_file.exists().then(|| read_venue_instruments(instruments_file));
         let firms = firms_file.exists().then(|| read_firms(firms_file));
         let (instruments, prices) = instruments.transpose()?.unzip();
         let reference_prices = prices.unwrap_or_default();
@@ -420,7 +421,7 @@ impl ReferenceFiles {
             Self { logins: Some(rows), ..Self::default() }.update_login_hashes(config)?;
         }
         if !symbols.is_empty() && instruments_file.exists() {
-            let (rows, _) = read_instruments(&instruments_file)?;
+            let (rows, _) = read_venue_instruments(&instruments_file)?;
             let is_removed = Vec::from_iter(rows.iter().map(|row| symbols.contains(&row.symbol)));
             lotus_config::remove_instruments(&instruments_file, &is_removed)?;
         }

@@ -7,11 +7,11 @@ use super::backup::parse_records;
 use super::files::deactivate_record;
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{LoginRecord, RecordKey, ReferenceRecord, SecretHashes};
 use lotus_config::{ClusterConfig, PendingRetention, Transaction, WriteMode, write_file};
 use lotus_journal::ClusterId;
-use lotus_types::{FirmId, SessionId};
+use lotus_types::{FirmId, MAX_INSTRUMENT_COUNT, SessionId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -186,6 +186,11 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     }
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
+    ensure!(
+        is_restored || instruments.len() <= MAX_INSTRUMENT_COUNT,
+        "{} exceeds the limit of {MAX_INSTRUMENT_COUNT} instruments",
+        config.instruments_file.display()
+    );
     let mut directory = restored.unwrap_or_default().merge_files(&files)?;
     // The nodes of a cluster of 0.1.0 may retain more days than this node's file says.
     let pending = match is_restored || config.creating_release.is_some() {

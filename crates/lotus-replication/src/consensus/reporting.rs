@@ -113,7 +113,9 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
         lost_entry_count: transfers.backfill.get_lost_gaps().iter().map(count_entries).sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
         // A gap that no replica can fill must not keep the node out of service.
-        is_restoring: transfers.backfill.is_restoring()
+        is_restoring: (transfers.backfill.is_restoring()
+            || core.peers.is_voter()
+                && transfers.backfill.iterate_missing_ranges().next().is_some())
             && core
                 .peers
                 .iterate_voting_peers()

@@ -486,6 +486,24 @@ fn votes_after_installing_a_snapshot_and_backfills_afterwards() {
 }
 
 #[test]
+fn is_not_restored_while_it_backfills_after_a_catch_up_without_a_loss_of_data() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.inject(&[Kill(1)]);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.inject(&[Start(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+
+    let status = scenario.get_status(1);
+
+    assert_eq!((status.recovery, status.readiness), (None, Readiness::Backfilling));
+    assert!(!status.is_restored(), "{status:?}");
+    scenario.wait_until(100 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().is_restored()
+    });
+    scenario.finish();
+}
+
+#[test]
 fn survives_a_second_wipe_while_the_first_replica_backfills() {
     for second_node in [0, 2] {
         let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);

@@ -12,10 +12,10 @@ use crate::plan::Plan;
 use crate::random::SECOND;
 use crate::reference::{EDITED_SETTINGS, EDITED_SYMBOL};
 use crate::simulation::{Simulation, Verdict};
-use lotus_access::{RecordKey, ReferenceChange};
+use lotus_access::{ChangeRequest, RecordKey, ReferenceChange};
 use lotus_types::{
-    CancelReason, FeedEvent, FeedMessage, JournalRecord, PartitionId, ProtectionEvent,
-    RejectReason, ReportKind, Side, TradingPhase, Transition,
+    CancelReason, FeedEvent, FeedMessage, Instrument, JournalRecord, PartitionId, Price,
+    ProtectionEvent, Quantity, RejectReason, ReportKind, Side, TradingPhase, Transition,
 };
 use std::time::Duration;
 
@@ -322,4 +322,34 @@ fn imports_and_revokes_60_000_logins_within_the_budget_of_each_activation() {
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn rejects_only_the_new_listings_beyond_the_limit() {
+    run_script(|simulation, roles| {
+        let results = simulation.nodes[roles.leader].access_venue(simulation.now, |node| {
+            let reference = node.get_reference();
+            let records = reference.read_records(0, false);
+            let keys = records.decode_records().map(|record| record.get_key());
+            let symbols = Vec::from_iter(keys.filter_map(|key| match key {
+                RecordKey::Instrument(symbol) => Some(symbol),
+                _ => None,
+            }));
+            reference.max_instrument_count.set(symbols.len() + 1);
+            let prepare_changes = |changes: &[ReferenceChange]| {
+                let (base_version, changes) = (reference.get_version(), changes.to_vec());
+                let request =
+                    ChangeRequest { command_id: 1, base_version, first_index: 0, changes };
+                reference.prepare_request(&request).is_ok()
+            };
+            let [first, second] = ["NEW1", "NEW2"].map(|name| {
+                let (symbol, tick_size, lot_size) = (name.parse().unwrap(), Price(1), Quantity(1));
+                ReferenceChange::ListInstrument(Instrument { symbol, tick_size, lot_size })
+            });
+            let delisting = ReferenceChange::DelistInstrument(symbols[0]);
+            [prepare_changes(&[first.clone(), delisting]), prepare_changes(&[first, second])]
+        });
+        assert_eq!(results, Some([true, false]));
+        Ok(())
+    });
 }

@@ -288,6 +288,20 @@ fn restarts_no_node_after_losing_the_lease() {
     });
 }
 
+/// The request can arrive long after the command has last renewed its lease.
+#[test]
+fn restarts_no_node_for_a_command_whose_lease_another_has_taken() {
+    let venue = Venue::start();
+    let client = venue.cluster.get_admin_client(0);
+    let lease = serde_json::json!({ "command_id": 2, "is_held": true });
+    assert!(client.post_json::<bool>("/restart-lease", &lease).unwrap());
+
+    let is_accepted: Option<bool> = client.post_json("/restart", &1).unwrap();
+
+    assert_eq!(is_accepted, Some(false));
+    assert_eq!(client.post_json::<Option<bool>>("/restart", &2).unwrap(), Some(true));
+}
+
 #[test]
 fn restarts_no_node_while_another_command_restarts_one() {
     let venue = Venue::start();

@@ -77,8 +77,14 @@ pub(super) fn restart_cluster(options: &Options, ids: &[u16]) -> Result<()> {
     let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
     while !nodes.is_empty() {
         repeat_until_timeout(timeout_seconds, |_| {
-            let count = lotus_admin::run_with_restart_lease(&config, timeout, |has_lease| {
-                restart_nodes(&mut cluster, &nodes, command.as_deref(), timeout_seconds, has_lease)
+            let count = lotus_admin::run_with_restart_lease(&config, timeout, |renew_lease| {
+                restart_nodes(
+                    &mut cluster,
+                    &nodes,
+                    command.as_deref(),
+                    timeout_seconds,
+                    renew_lease,
+                )
             })?;
             nodes.drain(..count);
             Ok((count == 0).then(|| anyhow!("another rolling restart may have taken the lease")))
@@ -98,7 +104,7 @@ fn restart_nodes(
     nodes: &[NodeConfig],
     command: Option<&str>,
     timeout_seconds: u64,
-    has_lease: &dyn Fn() -> bool,
+    renew_lease: &dyn Fn() -> Option<u64>,
 ) -> Result<usize> {
     let stalls = &StalledReplicas::default();
     for (index, node) in nodes.iter().enumerate() {
@@ -110,10 +116,10 @@ fn restart_nodes(
         };
         let incarnation = get_incarnation(&cluster.status);
         check_start(cluster, node)?;
-        if !has_lease() {
+        let Some(command_id) = renew_lease() else { return Ok(index) };
+        if !restart_node(&cluster.config, node, command, command_id)? {
             return Ok(index);
         }
-        restart_node(&cluster.config, node, command)?;
         wait_until(cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
             ensure!(is_new, "node {id} has not restarted");
@@ -179,11 +185,19 @@ fn check_start(cluster: &NodeAdministration, node: &NodeConfig) -> Result<()> {
     cluster.check_stored_secrets(node.id)
 }
 
-fn restart_node(config: &ClusterConfig, node: &NodeConfig, command: Option<&str>) -> Result<()> {
+/// Returns false if the node has refused, because `command_id` no longer has its lease.
+fn restart_node(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    command: Option<&str>,
+    command_id: u64,
+) -> Result<bool> {
     let Some(command) = command else {
-        return AdminClient::for_cluster(config, node.admin_address).post_json("/restart", &());
+        // A node of release 0.4.0 ignores the id, and answers with null.
+        let client = AdminClient::for_cluster(config, node.admin_address);
+        return Ok(client.post_json::<Option<bool>>("/restart", &command_id)?.unwrap_or(true));
     };
-    run_node_command("--command", command, node)
+    run_node_command("--command", command, node).map(|()| true)
 }
 
 /// Runs the shell `command` of `option` for `node`.

@@ -109,6 +109,18 @@ fn replays_the_history_of_format_3_and_releases_its_halts_and_kill_switches() {
     run_lotus("journal verify", venue.directory.path(), 0);
 }
 
+/// The history ends with a halt of all instruments in force, which only its partitions know.
+#[test]
+#[should_panic(expected = "accepted")]
+fn known_issue_upgrade_weakens_restrictions() {
+    let venue = Venue::open(extract_cluster("crates/lotus/tests/histories/format-3.tar.gz"));
+    venue.assert_output(&format!("order new buy HALT 1 99 --session 1 {RETRIES}"), 3, "halted");
+
+    venue.run_command("admin list-instrument LATER --tick-size 0.01 --lot-size 1", 0);
+
+    venue.run_command(&format!("order new buy LATER 1 99 --session 1 {RETRIES}"), 3);
+}
+
 /// `journal/format-4.md` lists what the log contains.
 #[test]
 fn replays_the_history_of_format_4_and_keeps_its_quotes_stops_credit_and_roles() {

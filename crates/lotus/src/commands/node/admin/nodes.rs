@@ -188,8 +188,18 @@ async fn check_restart() -> Answer<()> {
     result.map_err(create_refusal)?.map(Json).map_err(|error| create_refusal(format!("{error:#}")))
 }
 
-async fn restart_node(State(api): State<Api>) -> Answer<()> {
-    api.execute(|running| running.is_restart_requested = true).await.map(Json)
+/// Returns whether the command in the body holds the lease, without which the node keeps running. A
+/// command of release 0.4.0 sends and expects null.
+async fn restart_node(
+    State(api): State<Api>,
+    Json(command_id): Json<Option<u64>>,
+) -> Answer<Option<bool>> {
+    let restart = move |running: &mut super::RunningNode| {
+        let has_lease = command_id.map(|id| running.restart_lease.is_held_by(id, Instant::now()));
+        running.is_restart_requested |= has_lease.unwrap_or(true);
+        has_lease
+    };
+    api.execute(restart).await.map(Json)
 }
 
 async fn update_restart_lease(
