@@ -242,7 +242,7 @@ fn restarts_four_of_five_replicas_while_the_fifth_is_down() {
         output.contains("Node 3 supports versions 4 to 5.\nNode 4 does not answer"),
         "{output}"
     );
-    assert!(cluster.run_command("admin upgrade finalize --dir cluster").contains("has version 4"));
+    assert!(cluster.run_command("admin upgrade finalize --dir cluster").contains("has version 5"));
     cluster.assert_failure("admin rotate-secrets --dir cluster", 1, "node 4 does not answer");
     nodes.kill_nodes(&[3]).unwrap();
     cluster.assert_failure(
