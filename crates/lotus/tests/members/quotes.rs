@@ -86,11 +86,16 @@ fn quotes_protects_and_cancels_over_fix() {
     maker.send("a", &format!("649=limits|55={call}|20001=60000|20002=1"));
     maker.expect_messages(&["35=A", "35=AI|649=limits|117=0|297=0"]);
     maker.send("i", &format!("117=q1|296=1|302=s|295=4|{}", entries.join("|")));
-    maker.expect_messages(&[
-        &format!("35=b|117=q1|297=5|55={put}|134=0|368=8"),
+    let get_partition = |name: &str| name.parse::<Symbol>().unwrap().get_partition(PARTITION_COUNT);
+    let partitions = std::collections::BTreeSet::from([call, other, "UNLISTED"].map(get_partition));
+    let put_rejection = format!("35=b|117=q1|297=5|55={put}|134=0|368=8");
+    let mut expected = vec![
+        &put_rejection,
         "35=b|117=q1|297=5|55=UNLISTED|134=0|368=1",
         "35=b|117=q1|297=5|55=UNLISTED|135=0|368=1",
-    ]);
+    ];
+    expected.extend(partitions.iter().map(|_| "35=b|117=q1|297=10"));
+    maker.expect_messages(&expected);
     maker.expect_messages(&["35=b|117=q1|297=0"]);
 
     submit_request(&mut taker, symbols[0], create_order(1, Side::Buy, 4, "101"));
