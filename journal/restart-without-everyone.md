@@ -16,7 +16,8 @@ which closes the market. Clean-stop tokens covered one part of one case.
 | The leader removes and adds a blocked voter | Added for more than three voters. It needs no new argument, since any change of the voters is safe |
 
 The tokens are deleted. They survived a reboot, which the record does not, so a clean stop and a reboot beside a dead one of three now needs `resume-without`.
-Linux does not show a virtual machine's generation id to a process, so a revert with memory is stated to be outside the fault model.
+[They conflict with that command](bugs/reboot_beside_dead_replica_waits.md).
+Linux does not show a virtual machine's generation id to a process, so a revert with memory is [detected only by the clocks](bugs/reverted_machine_loses_orders.md).
 
 ## The model
 
@@ -37,6 +38,8 @@ Among three voters, a standby counts the entries of its leader as final, because
 | Delete the two shortcuts that rely on this | Simplest, and always resumes. It reopens two fixed bugs, of which one sets aside the last copy of an entry |
 | Require a disk with every proposal, as the tokens did | A leader that crashes under load nearly always lacks one |
 | **Record what was sent to each voter** | Chosen. Nothing recent was sent to a node that died earlier. The leader waits only if it and a standby fail within about a millisecond, the third replica lacks that entry, and the standby stays down |
+
+Under load that wait was the usual case, so the leader now also [keeps those entries in its machine's memory](bugs/restarted_leader_waits_for_dead_standby.md).
 
 ## What the group simulator found
 

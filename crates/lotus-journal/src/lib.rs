@@ -48,7 +48,7 @@ pub use journal::{Journal, JournalLink};
 pub use options::StoreOptions;
 pub use paths::{get_archive_path, get_log_path};
 pub use restore::{continue_store, read_identity, restore_store};
-pub use state_file::{RECOVERIES_FILE_NAME, StateFile};
+pub use state_file::{RECOVERIES_FILE_NAME, SPARE_FILE_NAME, StateFile};
 pub use store::{
     Store, StoreContents, create_store, open_store, read_store, read_store_with_segment_size,
 };

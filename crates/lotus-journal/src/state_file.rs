@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::directory::Directory;
-use crate::format::{FileKind, FileLabel};
-use crate::{Error, FileSystem, Identity, Result};
+use crate::format::{FileKind, FileLabel, encode_file_header};
+use crate::{Error, FileSystem, Identity, OpenMode, Result};
 
 pub(crate) const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
@@ -13,6 +13,10 @@ const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
 /// The file of [`StateFile::write_recoveries`].
 pub const RECOVERIES_FILE_NAME: &str = "recoveries";
+/// Allocated space for one write of that file on a full disk. Its contents are never read.
+pub const SPARE_FILE_NAME: &str = "spare";
+/// Enough for 200 recoveries.
+const SPARE_FILE_SIZE: usize = 4096;
 const PENDING_FILE_NAME: &str = "pending-state";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
@@ -74,9 +78,30 @@ impl StateFile {
         self.read_file(RECOVERIES_FILE_NAME, self.get_recoveries_label())
     }
 
-    /// Replaces that list atomically and durably.
+    /// Replaces that list atomically and durably. A node connects to no peer before it has stored
+    /// the list, so this succeeds once in each process even if the disk is full.
     pub fn write_recoveries(&self, bytes: &[u8]) -> Result<()> {
-        self.0.write_body(RECOVERIES_FILE_NAME, self.get_recoveries_label(), bytes)
+        let label = self.get_recoveries_label();
+        match self.0.write_body(RECOVERIES_FILE_NAME, label, bytes) {
+            Err(error) if error.is_disk_full() && self.has_file(SPARE_FILE_NAME)? => {
+                let contents = [&encode_file_header(label, bytes), bytes].concat();
+                let file = self.0.open_file(SPARE_FILE_NAME, OpenMode::Write)?;
+                file.write_paced(&contents, 0)?;
+                file.truncate(contents.len() as u64)?;
+                self.0.publish_file(&file, RECOVERIES_FILE_NAME)
+            }
+            result => result,
+        }
+    }
+
+    /// Allocates the file [`SPARE_FILE_NAME`], unless it exists or the disk is full.
+    pub(crate) fn allocate_spare_file(&self) -> Result<()> {
+        if self.has_file(SPARE_FILE_NAME)? {
+            return Ok(());
+        }
+        // A file system may store zeros as a hole.
+        let result = self.0.write_file(SPARE_FILE_NAME, [&[0xc3; SPARE_FILE_SIZE][..]]);
+        result.or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) })
     }
 
     fn get_recoveries_label(&self) -> FileLabel {
@@ -125,9 +150,12 @@ impl StateFile {
         self.0.check_compatibility(FILE_NAME, self.get_label())
     }
 
+    fn has_file(&self, name: &str) -> Result<bool> {
+        Ok(self.0.list_names()?.iter().any(|other| other == name))
+    }
+
     fn read_file(&self, name: &str, label: FileLabel) -> Result<Option<Vec<u8>>> {
-        let is_present = self.0.list_names()?.iter().any(|other| other == name);
-        is_present.then(|| self.0.read_body(name, label)).transpose()
+        self.has_file(name)?.then(|| self.0.read_body(name, label)).transpose()
     }
 
     fn get_positions_label(&self) -> FileLabel {

@@ -117,6 +117,7 @@ pub fn open_store(
         synced_position: 0,
     };
     let writer = LogWriter::new(factory, EndMarker::create(&log, end)?, segments, &scan.manifest);
+    crate::StateFile(root.clone()).allocate_spare_file()?;
     let contents = StoreContents::new(root, scan, Some(options))?;
     Ok(Store {
         contents,

@@ -432,6 +432,33 @@ fn refuses_a_lost_position_whose_number_recurs_after_the_clock_goes_back() {
 }
 
 #[test]
+#[should_panic(expected = "the number of a lost report recurs")]
+fn known_issue_generation_after_clock_goes_back() {
+    let [lost_number, number] = [11, 22].map(|id| {
+        let mut replay = restore_backup(GenerationId(id));
+        apply_commands(&mut replay, [create_order(1, Side::Buy, 1, 1)]).reports[0].number
+    });
+
+    assert_ne!(number, lost_number, "the number of a lost report recurs");
+}
+
+#[test]
+#[should_panic(expected = "a valid position counts as lost")]
+fn known_issue_position_without_id_is_lost() {
+    let (mut replay, order) = (restore_backup(GenerationId(11)), create_order(1, Side::Buy, 1, 1));
+    let Command::Request(RequestCommand { session, .. }) = order else {
+        unreachable!("an order is a request");
+    };
+    let number = apply_commands(&mut replay, [order]).reports[0].number;
+
+    let list = replay.ledger.generations.create_list();
+    let position = list.convert_position(number, GenerationId::NONE);
+
+    let result = replay.ledger.check_report_number(session, position);
+    assert!(result.is_ok(), "a valid position counts as lost");
+}
+
+#[test]
 fn names_the_itch_sessions_of_two_restores_apart_at_the_same_clock_reading() {
     let [lost, sessions] =
         [1100, 2200].map(|id| restore_backup(GenerationId(id)).ledger.itch.sessions);

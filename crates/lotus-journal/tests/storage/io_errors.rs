@@ -116,3 +116,26 @@ fn reports_a_bad_sector_in_the_write_ahead_log_as_damage() {
         assert_damaged_with_prefix(&disk, &entries[..intact_count]);
     }
 }
+
+#[test]
+fn stores_the_recoveries_atomically_on_a_full_disk() {
+    for operation_count in 0.. {
+        let disk = create_disk();
+        let file = open(&disk).unwrap().get_state_file();
+        file.write_recoveries(b"first").unwrap();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        assert!(file.write(b"state").unwrap_err().is_disk_full());
+
+        disk.fail_after(operation_count);
+        let is_complete = file.write_recoveries(b"first, second").is_ok();
+        disk.lose_power(operation_count);
+
+        disk.set_capacity(None);
+        let actual = open(&disk).unwrap().get_state_file().read_recoveries().unwrap().unwrap();
+        assert!(actual == b"first, second" || (!is_complete && actual == b"first"), "{actual:?}");
+        if is_complete {
+            break;
+        }
+        assert!(operation_count < 50, "the full disk refuses the recoveries");
+    }
+}

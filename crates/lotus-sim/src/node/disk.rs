@@ -96,6 +96,7 @@ impl Disk {
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
                 files.retain(|(path, length)| *length > 0 && !path.starts_with(ARCHIVE_DIRECTORY));
+                files.retain(|(path, _)| !path.ends_with(lotus_journal::SPARE_FILE_NAME));
                 // Chunks must not make the damage of other files rarer.
                 let chunks = Vec::from_iter(files.extract_if(.., |(path, _)| is_chunk_file(path)));
                 if files.is_empty() {

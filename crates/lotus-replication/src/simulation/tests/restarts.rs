@@ -493,3 +493,15 @@ fn renumbers_the_last_entries_of_a_sole_survivor_without_which_the_group_has_res
     let configuration = scenario.0.get_consensus(1).unwrap().get_log().get_configuration();
     assert_eq!(configuration.forced_range.get_first_index(), Some(entry.index));
 }
+
+#[test]
+#[should_panic(expected = "timed out")]
+fn known_issue_reboot_beside_dead_replica_waits() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+
+    scenario.inject(&[Stop(1), Crash(1)]);
+
+    scenario.start_and_await_commits(1);
+}

@@ -1,0 +1,13 @@
+# A clean stop and a reboot beside a dead replica need an operator
+
+Status: open
+
+- **Found by** the independent test of the admitted area. 0.3.0 resumed by itself, with [a token on the disk](restart_beside_dead_replica_waits.md).
+- **Symptom.** One of three replicas is dead. A second stops cleanly, its machine reboots, and the partition waits until an operator runs `resume-without`.
+- **Cause.** The [record](../restart-without-everyone.md) that proves a disk current is in the machine's memory.
+- **Failed attempts,** on paper.
+  - Saving the record on the disk: the dead replica still holds its id, and later vouches for an old copy.
+  - Restoring the one-use token, which the running replica holds: `resume-without`, which 0.3.0 lacked, can skip that holder, and the token then stays valid. The runs below show the loss.
+- **No fix keeps all three promises.** A leads, C is unreachable from A, and B stops cleanly; its disk is copied. In the first run C is dead, and B reboots and meets A, so they must trade. In the second C was only cut off from A. B reboots, reaches only C, and the operator correctly runs `resume-without A`. B and C acknowledge an order. C dies, B reboots with the copy, and meets A. A and B have the same disks, memory and messages in both runs, and the second has only one old disk, so it must wait.
+  - So a token needs `resume-without` to refuse its holder, or to take the operator's word that the holder's process has ended. The first turns a lossless command into a forced recovery, and the second adds a way to lose orders. Either would spare one command to an operator who has already stopped the partition for that reboot. Neither was built.
+- **Test.** `known_issue_reboot_beside_dead_replica_waits` is an expected failure.
