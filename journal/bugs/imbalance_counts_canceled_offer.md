@@ -1,6 +1,6 @@
 # An indicative price counts offers that the uncross cancels
 
-Status: fixed
+Status: open
 
 - **Found by:** the independent test with a record of clients' requests. Release 0.2.0 has it too.
 - **Symptom:** the feed indicated 199,000 at 101, and the unchanged book uncrossed 1,000 at 109.
@@ -14,3 +14,6 @@ Status: fixed
   raise a sale's value by the width of its collar, which the rule book states. An index of the offers by their highest allowed price would have kept the
   old rule, at a cost for every order.
 - **Test:** `uncrosses_at_the_indicated_price_and_quantity_from_rules_version_4` in `lotus-ledger`.
+- **What remains:** the uncross cancels an order that its firm's *credit limit* does not cover at the auction price, and the indication still counts it. The known-issue script
+  `imbalance_counts_canceled_offer.py` shows that. Valuing the offers at each indication has the cost above, and is not sufficient: an order in another instrument can use the credit
+  between the last indication and the uncross, with this book unchanged. Only reserving credit at the highest possible price would be, which has no bound without a collar.

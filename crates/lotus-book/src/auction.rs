@@ -19,6 +19,8 @@ pub struct PhaseChange {
     class: Option<WaitingClass>,
     /// The quantity that the uncross has traded so far.
     volume: u128,
+    /// The trades that it has made so far.
+    total_trade_count: u64,
 }
 
 impl PhaseChange {
@@ -62,7 +64,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let class = auction.map(|auction| self.select_class(auction == Auction::Closing));
         let uncross =
             auction.zip(class.and_then(|class| Some(self.find_auction_cross(class)?.price)));
-        PhaseChange { phase, uncross, class, volume: 0 }
+        PhaseChange { phase, uncross, class, volume: 0, total_trade_count: 0 }
     }
 
     /// Returns the slot of the order on `side` that trades next at the auction `price`.
@@ -182,8 +184,13 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                     return false;
                 }
                 trade_count += 1;
+                change.total_trade_count += 1;
+                // Each further trade then fills an order, so icebergs cannot multiply the output.
+                let includes_hidden = self.store.pool.rules_version >= 5
+                    && change.total_trade_count > self.get_max_fill_count();
+                let slots = [buy_slot, sell_slot];
                 change.volume +=
-                    u128::from(self.trade_orders(buy_slot, sell_slot, price, events).0);
+                    u128::from(self.trade_orders(slots, price, includes_hidden, events).0);
             }
             let quantity = saturate_quantity(change.volume);
             self.emit_event(
@@ -231,22 +238,29 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     /// Trades a bid with an offer at the auction `price`, and returns the quantity.
     fn trade_orders(
         &mut self,
-        buy_slot: u32,
-        sell_slot: u32,
+        [buy_slot, sell_slot]: [u32; 2],
         price: Price,
+        includes_hidden: bool,
         events: &mut Vec<Event>,
     ) -> Quantity {
         let [mut buy, mut sell] = [buy_slot, sell_slot].map(|slot| self.store.get_order(slot));
-        let quantity = buy.get_displayed_quantity().min(sell.get_displayed_quantity());
-        buy.record_trade(price, quantity);
-        sell.record_trade(price, quantity);
-        // The feed shows just the traded part of an auction-only order, so that readers need no other rule.
-        let [reference, sell_reference] = [&buy, &sell].map(|order| {
-            let added = FeedEvent::Added { side: order.side, price, quantity };
-            match order.is_waiting() {
-                true => self.emit_event(EventKind::Public(added), events),
-                false => order.reference,
+        let quantity = match includes_hidden {
+            true => buy.open_quantity.min(sell.open_quantity),
+            false => buy.get_displayed_quantity().min(sell.get_displayed_quantity()),
+        };
+        // The feed first shows any traded part that it lacks, so that readers need no other rule.
+        let [reference, sell_reference] = [&mut buy, &mut sell].map(|order| {
+            let RestingOrder { mut reference, side, .. } = *order;
+            if order.is_waiting() {
+                let added = FeedEvent::Added { side, price, quantity };
+                reference = self.emit_event(EventKind::Public(added), events);
+            } else if quantity > order.get_displayed_quantity() {
+                order.hidden_quantity.0 = order.open_quantity.0 - quantity.0;
+                let replaced = FeedEvent::Replaced { reference, price: order.price, quantity };
+                reference = self.emit_event(EventKind::Public(replaced), events);
             }
+            order.record_trade(price, quantity);
+            reference
         });
         let orders = [&buy, &sell].map(OrderState::new);
         let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: true };

@@ -254,22 +254,33 @@ impl ReferenceBook {
         let mut queues = self.list_auction_orders(is_closing).map(|orders| {
             Vec::from_iter(orders.into_iter().rev().filter(|it| it.time_in_force.is_auction_only()))
         });
+        let mut trade_count = 0;
         while remaining_volume > 0 {
+            trade_count += 1;
             let mut orders = [Side::Buy, Side::Sell].map(|side| {
                 let waiting = queues[side as usize].last().copied();
                 let orders = waiting.into_iter().chain(self.get_first_order(side));
                 orders.min_by_key(get_auction_priority).expect("each side covers the volume")
             });
-            let quantity = orders[0].displayed_quantity.min(orders[1].displayed_quantity);
+            let mut quantity = orders[0].displayed_quantity.min(orders[1].displayed_quantity);
+            if self.rules_version >= 5 && (1..trade_count).contains(&self.max_fill_count) {
+                quantity = orders[0].open_quantity.min(orders[1].open_quantity);
+            }
             remaining_volume -= i128::from(quantity.0);
-            let feed_events =
-                orders.map(|ReferenceOrder { mut reference, side, time_in_force, .. }| {
+            let feed_events = orders.map(
+                |order @ ReferenceOrder { mut reference, side, time_in_force, .. }| {
                     if time_in_force.is_auction_only() {
                         reference = self.get_next_sequence();
                         self.emit_event(FeedEvent::Added { side, price, quantity }, [None, None]);
+                    } else if quantity > order.displayed_quantity {
+                        let replaced =
+                            FeedEvent::Replaced { reference, price: order.price, quantity };
+                        reference = self.get_next_sequence();
+                        self.emit_event(replaced, [None, None]);
                     }
                     FeedEvent::AuctionExecuted { reference, side, price, quantity }
-                });
+                },
+            );
             let mut reports = (orders.each_mut())
                 .map(|order| self.execute_order(order, price, quantity, Liquidity::Auction));
             for event in feed_events {

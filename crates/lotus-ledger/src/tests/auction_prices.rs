@@ -72,3 +72,25 @@ fn trades_at_the_indicative_price_when_the_close_takes_over_a_reopening() {
 
     assert_eq!(enter_phase(&mut replay, TradingPhase::Closed), [(100, 10); 2]);
 }
+
+#[test]
+fn fills_an_order_with_each_trade_once_an_uncross_has_reached_the_fill_limit() {
+    let mut replay = create_market();
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    let limits = WorkLimits { max_fill_count: 30, ..WorkLimits::STANDARD };
+    let options = OrderOptions { display_quantity: 1, ..OrderOptions::NONE };
+    let icebergs = (1..=20).map(|id| {
+        let side = if id % 2 == 0 { Side::Buy } else { Side::Sell };
+        create_request(10, 0, create_new(id, (side, 50, 100), Day, options))
+    });
+    apply_commands(
+        &mut replay,
+        icebergs.chain([Command::Market(MarketCommand::SetWorkLimits(limits))]),
+    );
+    let start_count = replay.ledger.sessions.get_report_count();
+
+    assert_eq!(enter_phase(&mut replay, TradingPhase::Continuous), [(50, 1000); 2]);
+
+    let trade_count = (replay.ledger.sessions.get_report_count() - start_count) / 2;
+    assert_eq!(trade_count, 40);
+}

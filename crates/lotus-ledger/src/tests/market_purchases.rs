@@ -7,13 +7,17 @@ use TimeInForce::{Day, FillOrKill, ImmediateOrCancel};
 
 /// Sessions 11 and 12 of firm 1 are in the risk groups 1 and 2. The partition has half of each credit limit.
 fn create_market(rules: TradingRules, limits: RiskLimits) -> Replay {
+    create_market_of_version(crate::RULES_VERSION, rules, limits)
+}
+
+fn create_market_of_version(version: u16, rules: TradingRules, limits: RiskLimits) -> Replay {
     let mut replay = create_venue(1);
     let permissions = [(11, 1), (12, 2)].map(|(session, group)| {
         (SessionId(session), Permissions { risk_group: RiskGroupId(group), ..Default::default() })
     });
     let commands = [
         create_attach(12, 1, 1),
-        Command::SetRules(crate::RULES_VERSION),
+        Command::SetRules(version),
         Command::Market(MarketCommand::SetRules(rules)),
         Command::Credit(CreditCommand::SetInitialShare((TOTAL_CREDIT_SHARE / 2) as u64)),
         Command::SetPermissions(permissions.into()),
@@ -55,10 +59,10 @@ fn find_rejection(reports: &[ReportKind]) -> Option<RejectReason> {
 }
 
 /// Firm 1 offers 100 at 100 and has a cached depth. Firm 2 offers 1 at 100 and 100 at 104.
-fn create_cached_depth(rules: TradingRules, max_traded_notional: u64) -> Replay {
+fn create_cached_depth(version: u16, rules: TradingRules, max_traded_notional: u64) -> Replay {
     let limits =
         RiskLimits { max_order_notional: 10_000, max_traded_notional, ..Default::default() };
-    let mut replay = create_market(rules, limits);
+    let mut replay = create_market_of_version(version, rules, limits);
     send_action(&mut replay, 10, create_offer(1, 100, 100));
     send_action(&mut replay, 20, create_offer(1, 100, 1));
     for order_id in [2, 3] {
@@ -72,7 +76,7 @@ fn create_cached_depth(rules: TradingRules, max_traded_notional: u64) -> Replay 
 
 #[test]
 fn rejects_a_purchase_beyond_the_credit_of_the_partition_with_and_without_a_cached_depth() {
-    let mut replay = create_cached_depth(TradingRules::default(), 30_000);
+    let mut replay = create_cached_depth(crate::RULES_VERSION, TradingRules::default(), 30_000);
 
     let purchase = create_purchase(100, ImmediateOrCancel, CancelResting, 0);
     let reports = send_action(&mut replay, 10, purchase);
@@ -81,9 +85,17 @@ fn rejects_a_purchase_beyond_the_credit_of_the_partition_with_and_without_a_cach
 }
 
 #[test]
+#[should_panic(expected = "the output depends on the slices")]
+fn known_issue_market_purchase_diverges_before_finalization() {
+    let mut replay = create_cached_depth(4, TradingRules::default(), 30_000);
+
+    send_action(&mut replay, 10, create_purchase(100, ImmediateOrCancel, CancelResting, 0));
+}
+
+#[test]
 fn rejects_a_purchase_at_the_close_with_and_without_a_cached_depth() {
     let rules = TradingRules { price_band_bps: 100, ..TradingRules::default() };
-    let mut replay = create_cached_depth(rules, 0);
+    let mut replay = create_cached_depth(crate::RULES_VERSION, rules, 0);
     // This trade sets the reference price, so that the band excludes the offers at 104.
     let bid = create_new(4, (Side::Buy, 99 * Price::SCALE, 1), Day, OrderOptions::NONE);
     send_action(&mut replay, 20, bid);
