@@ -142,8 +142,9 @@ impl NodeStatus {
     /// Returns why the node should get no new members, and no other node should be restarted or
     /// lose its disk yet.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
-        let can_serve = |PartitionStatus { phase, replica, .. }: &PartitionStatus| {
-            replica.is_learner || phase.is_running()
+        // A failed ledger stops all of its replicas, which must not take their gateways out of service.
+        let can_serve = |PartitionStatus { phase, replica, stop_cause, .. }: &PartitionStatus| {
+            replica.is_learner || phase.is_running() || stop_cause.is_some()
         };
         if self.control.state != NodeState::Active {
             return Err("the node is draining");
@@ -163,8 +164,6 @@ impl NodeStatus {
             Err("the node waits for the other site's answer, or for `lotus standby resume`")
         } else if self.has_different_output() {
             Err("the output of a replica differs from its leader's")
-        } else if self.partitions.iter().any(|partition| partition.stop_cause.is_some()) {
-            Err("a replica has stopped after a failure of its ledger")
         } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
         } else if self.is_primary()

@@ -52,6 +52,10 @@ fn stops_only_the_partition_whose_ledger_fails_also_after_a_restart() {
                 for node in 0..3 {
                     let actual = get_replica(simulation, node).stop_cause.unwrap_or_default();
                     assert!(actual.contains(expected), "stop_cause is {actual:?}");
+                    assert_eq!(
+                        simulation.nodes[node].get_status().unwrap().check_readiness(),
+                        Ok(())
+                    );
                 }
                 assert!(simulation.find_leader(PartitionId(1)).is_some());
                 restart_nodes(simulation, &[0, 1, 2], None);
