@@ -227,8 +227,8 @@ pub struct SiteLink {
 impl SiteLink {
     /// A node that takes longer to accept a connection or to start its answer is left.
     const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-    /// Allows 8 MiB at under 2 Mbit/s.
-    const TRANSFER_TIMEOUT: Duration = Duration::from_secs(40);
+    /// So is one whose answer makes no progress for this long. A transfer has no other limit.
+    const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
     /// Creates a link with the secret and the authorities of `config`.
     pub fn new(config: &ClusterConfig) -> Self {
@@ -246,9 +246,12 @@ impl SiteLink {
             Some(connection) if connection.0.address == address => connection,
             _ => {
                 let client = AdminClient::for_other_site(&self.config, address);
-                let client = client.with_timeout(Self::TRANSFER_TIMEOUT);
-                let timeout = Some(Self::RESPONSE_TIMEOUT);
-                let config = client.configure_agent()?.timeout_connect(timeout);
+                let [timeout, stall_timeout] =
+                    [Self::RESPONSE_TIMEOUT, Self::STALL_TIMEOUT].map(Some);
+                let config =
+                    client.configure_agent()?.timeout_global(None).timeout_connect(timeout);
+                let config =
+                    config.timeout_per_read(stall_timeout).timeout_per_write(stall_timeout);
                 (client, config.timeout_recv_response(timeout).build().new_agent())
             }
         };

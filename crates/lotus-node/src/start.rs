@@ -8,7 +8,7 @@ use crate::presence::{DisconnectGate, Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
 use crate::site::{ConfirmationExchange, Site, create_token_exchange, read_record};
-use lotus_access::Reference;
+use lotus_access::{RecordKey, Reference, ReferenceRecord};
 use lotus_feed::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
 use lotus_journal::{Journal, JournalLink, Store};
@@ -198,7 +198,14 @@ fn start_roles(
             read_record(&records).is_none_or(|record| shards.confirmation.check_record(&record))
         });
         let (records, gate, settings) = (control.clone(), gate.clone(), reference.clone());
+        let own_reference = reference.clone();
         let options = PartitionOptions {
+            find_settings: Rc::new(move || {
+                match own_reference.find_record(RecordKey::Settings)? {
+                    ReferenceRecord::Settings(text) => Some(text),
+                    _ => None,
+                }
+            }),
             find_other_site: Rc::new(move || Some(read_record(&records)?.find_peer()?.id)),
             is_site_confirmed: is_site_confirmed.clone(),
             is_reference_current: Rc::new(move |partition, term, ledger| {

@@ -111,6 +111,8 @@ pub struct PartitionOptions {
     pub has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     /// Returns false while the venue's other site may have superseded this one. No leader starts then.
     pub is_site_confirmed: Rc<dyn Fn() -> bool>,
+    /// Returns the venue settings that the node has from the control group.
+    pub find_settings: Rc<dyn Fn() -> Option<String>>,
     /// Returns the venue's other site, if it has one.
     pub find_other_site: Rc<dyn Fn() -> Option<lotus_ledger::SiteId>>,
     /// Each replica copies each closed day into a subdirectory of this one. No other cluster may use it.
@@ -141,6 +143,7 @@ pub struct Partition {
     is_reference_current: ReferenceCheck,
     has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     is_site_confirmed: Rc<dyn Fn() -> bool>,
+    find_settings: Rc<dyn Fn() -> Option<String>>,
     find_other_site: Rc<dyn Fn() -> Option<lotus_ledger::SiteId>>,
     standby_report: Cell<Option<mirror::StandbyReport>>,
     commit_evidence: Cell<mirror::CommitEvidence>,
@@ -198,6 +201,7 @@ impl Partition {
             is_reference_current: options.is_reference_current,
             has_newer_days: options.has_newer_days,
             is_site_confirmed: options.is_site_confirmed,
+            find_settings: options.find_settings,
             find_other_site: options.find_other_site,
             standby_report: Cell::default(),
             commit_evidence: Cell::default(),

@@ -34,6 +34,11 @@ pub fn has_bearer_token(headers: &HeaderMap, secrets: &[Secret]) -> bool {
     lotus_console::parse_bearer_token(headers).is_some_and(|token| secrets.contains(&token))
 }
 
+/// Returns how many connections a listener admits, which is normally 128.
+pub fn count_max_connections() -> usize {
+    count_reserved_descriptors() / 8
+}
+
 struct Server {
     router: TowerToHyperService<Router>,
     tls: Option<TlsAcceptor>,
@@ -86,8 +91,7 @@ impl HttpListener {
 
 impl Server {
     async fn accept_connections(self: Rc<Self>, listener: TcpListener) {
-        // Normally 128 connections.
-        let permits = Arc::new(Semaphore::new(count_reserved_descriptors() / 8));
+        let permits = Arc::new(Semaphore::new(count_max_connections()));
         for id in 0.. {
             let Ok((stream, address)) = listener.accept().await else {
                 tokio::time::sleep(RETRY_DELAY).await;

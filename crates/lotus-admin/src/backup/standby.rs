@@ -53,6 +53,7 @@ fn check_continuation(primary: &ClusterConfig, copies: &[JournalCopy]) -> Result
             cursor: MirrorCursor::After(SourcePosition { index, term }),
             record_version: None,
             progress: None,
+            max_byte_count: 1,
         };
         let address = status.nodes[usize::from(leader)].admin_address;
         match link.call::<EntryResponse>(address, "/site/entries", &request)?.batch {

@@ -66,6 +66,12 @@ pub(crate) fn check_other_site_replicas(config: &ClusterConfig, replica_count: u
         .map_err(anyhow::Error::msg)
 }
 
+/// Like [`release_disk_reserves`](crate::release_disk_reserves), for the venue's other site, if that answers.
+pub fn release_other_site_reserves(config: &ClusterConfig) -> Vec<anyhow::Error> {
+    let other = SiteView::fetch(config).and_then(|site| site.fetch_other_site(config));
+    other.map_or(Vec::new(), |other| other.release_disk_reserves(config))
+}
+
 fn wait_until_primary(config: &ClusterConfig, deadline: Instant) -> Result<SiteView> {
     retry_until(deadline, || {
         let site = SiteView::fetch(config)?;

@@ -172,6 +172,18 @@ impl SiteView {
         Self::create_client(config, self.id, self.addresses[0]).get_json("/layout")
     }
 
+    /// Calls `POST /release-reserve` on each of its nodes whose disk is full. Returns the errors.
+    pub(super) fn release_disk_reserves(&self, config: &ClusterConfig) -> Vec<anyhow::Error> {
+        let results = map_concurrently(&self.addresses, |&address| {
+            let client = Self::create_client(config, self.id, address).with_timeout(STATUS_TIMEOUT);
+            match client.get_json::<crate::StatusResponse>("/status")?.status.disk.level {
+                lotus_journal::DiskLevel::Full => client.post_json("/release-reserve", &()),
+                _ => Ok(()),
+            }
+        });
+        results.into_iter().filter_map(Result::err).collect()
+    }
+
     /// Tells each node that waits that the other site has not superseded `epoch`. Returns their number.
     pub(super) fn resume_nodes(&self, config: &ClusterConfig, epoch: u64) -> Result<usize> {
         let results = map_concurrently(&self.waiting_addresses, |&address| {

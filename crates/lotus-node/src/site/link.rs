@@ -14,11 +14,16 @@ use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, StandbyProgress,
 use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId, charge_reductions};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
-/// A response ends with the version at which it has this many records, or one change's bytes.
+/// One step of a response ends with the version at which it has this many records, or one change's bytes.
 const MAX_RECORD_COUNT: usize = 512;
+/// A response has further steps while it has fewer bytes.
+const MAX_RESPONSE_BYTE_COUNT: usize = 1 << 20;
+/// A requester of an earlier cluster version commits one change of each response, and discards the rest.
+const LONG_RESPONSE_VERSION: u16 = 5;
 
 /// Asks for a site's record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,11 +44,18 @@ pub struct RecordResponse {
     site: PeerSite,
     record: Option<SiteRecord>,
     /// The changed reference data, and the version up to which that is.
-    changes: Option<(Vec<(String, Record)>, u64)>,
+    changes: Option<(VecDeque<(String, Record)>, u64)>,
     /// Whether the responder has no later version.
-    is_complete: bool,
+    pub is_complete: bool,
     /// Whether the responder hears the leader of its control group, and has had a majority's records.
     pub is_current: bool,
+}
+
+impl RecordResponse {
+    /// Returns whether [`Node::handle_record_response`] has left records for another call.
+    pub fn has_records(&self) -> bool {
+        self.changes.as_ref().is_some_and(|(records, _)| !records.is_empty())
+    }
 }
 
 /// Asks for the next entries of a partition.
@@ -61,6 +73,14 @@ pub struct EntryRequest {
     pub record_version: Option<u64>,
     /// How far the requester's partition is.
     pub progress: Option<StandbyProgress>,
+    /// The batch ends with the entry that reaches this size. It must be last: the previous release
+    /// neither reads nor sends it.
+    #[serde(deserialize_with = "deserialize_byte_count")]
+    pub max_byte_count: usize,
+}
+
+fn deserialize_byte_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+    Ok(usize::deserialize(deserializer).unwrap_or(MirrorBatch::MAX_BYTE_COUNT))
 }
 
 /// The answer to an [`EntryRequest`].
@@ -86,15 +106,44 @@ impl Node {
         Some((request, record.peer))
     }
 
-    /// Answers `request`. `nodes` are the members of this node's layout.
+    /// Starts the answer to `request`. `nodes` are the members of this node's layout.
     pub fn answer_record_request(
         &self,
         request: RecordRequest,
         nodes: Vec<PeerNode>,
     ) -> RecordResponse {
-        let (control, record) = (&self.control, read_record(&self.control));
         // The other site may be unable to get an answer from this one's requests.
         self.group.confirmation.record_requester_epoch(request.epoch);
+        let response = self.read_record_step(request, nodes);
+        let copied_version = request.after_version.filter(|_| response.changes.is_some());
+        self.group.copied_version.fetch_max(copied_version.unwrap_or(0), Ordering::Relaxed);
+        response
+    }
+
+    /// Appends further records to `response`, unless it is complete or full. Returns whether it has.
+    pub fn continue_record_response(&self, response: &mut RecordResponse) -> bool {
+        let Some((records, version)) = &mut response.changes else { return false };
+        let sizes = records.iter().map(|(key, record)| key.len() + record.value.len());
+        if response.is_complete
+            || sizes.sum::<usize>() >= MAX_RESPONSE_BYTE_COUNT
+            || self.peers.get_cluster_version() < LONG_RESPONSE_VERSION
+        {
+            return false;
+        }
+        let request = RecordRequest { after_version: Some(*version), ..response.request };
+        let step = self.read_record_step(request, Vec::new());
+        let Some((mut next_records, next_version)) =
+            step.changes.filter(|_| step.record == response.record)
+        else {
+            return false;
+        };
+        records.append(&mut next_records);
+        (*version, response.is_complete) = (next_version, step.is_complete);
+        true
+    }
+
+    fn read_record_step(&self, request: RecordRequest, nodes: Vec<PeerNode>) -> RecordResponse {
+        let (control, record) = (&self.control, read_record(&self.control));
         let is_activated = record.as_ref().is_some_and(|record| {
             record.epoch > request.epoch
                 || (record.epoch, record.role) == (request.epoch, SiteRole::Primary)
@@ -102,8 +151,6 @@ impl Node {
         let activation = control.get_record(ACTIVATION_KEY).map_or(0, |record| record.version);
         let is_copying =
             request.is_copying && is_activated && !self.is_discarded(request.after_version);
-        let copied_version = request.after_version.filter(|_| is_copying);
-        self.group.copied_version.fetch_max(copied_version.unwrap_or(0), Ordering::Relaxed);
         let changes = is_copying
             .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
         let layout_version = control.get_layout().version;
@@ -125,23 +172,24 @@ impl Node {
     }
 
     /// Returns the next records after `version`, and the version after them.
-    fn list_mirrored_records(&self, mut version: u64) -> (Vec<(String, Record)>, u64) {
-        let (mut records, mut record_count, mut byte_count) = (Vec::new(), 0, 0);
+    fn list_mirrored_records(&self, mut version: u64) -> (VecDeque<(String, Record)>, u64) {
+        let (mut records, mut record_count, mut byte_count) = (VecDeque::new(), 0, 0);
         while record_count < MAX_RECORD_COUNT && byte_count < MAX_CHANGE_LENGTH {
             let changes = self.control.list_changes(version, 1);
             let Some((_, last)) = changes.last() else { break };
             (version, record_count) = (last.version, record_count + changes.len());
             for change in changes.into_iter().filter(|(key, _)| is_mirrored_key(key)) {
                 byte_count += change.0.len() + change.1.value.len();
-                records.push(change);
+                records.push_back(change);
             }
         }
         charge_reductions(4 * record_count);
         (records, version)
     }
 
-    /// Returns the change of the control group that `response` requires, if any.
-    pub fn handle_record_response(&self, response: RecordResponse) -> Option<Change> {
+    /// Returns the change of the control group that `response` requires next, if any. It removes the
+    /// records of that change, so the response may be handled again only once that has committed.
+    pub fn handle_record_response(&self, response: &mut RecordResponse) -> Option<Change> {
         let (control, own_id) = (&self.control, self.reference.cluster_id);
         let (own, other) = (read_record(control)?, response.record.as_ref()?);
         let is_paired = response.site.id == own.peer.id && other.peer.id == own_id;
@@ -164,12 +212,13 @@ impl Node {
         } else if !is_paired {
             return None;
         } else if response.site.layout_version > own.peer.layout_version {
-            SiteRecord { peer: response.site, ..own }
+            SiteRecord { peer: response.site.clone(), ..own }
         } else {
             let progress = read_progress(control);
             let RecordRequest { epoch: request_epoch, after_version, .. } = response.request;
             let is_next = (request_epoch, after_version) == (own.epoch, progress.version);
-            let changes = response.changes.filter(|_| is_next && own.role == SiteRole::Standby)?;
+            let changes =
+                response.changes.as_mut().filter(|_| is_next && own.role == SiteRole::Standby)?;
             let writes = self.create_copy_writes(changes, progress, response.is_complete);
             if !writes.is_empty() {
                 return Some(create_change(control, own.role, writes));
@@ -181,21 +230,26 @@ impl Node {
         Some(create_record_change(control, &record))
     }
 
-    /// Returns the writes of those `records` that differ from this site's and fit into one change.
+    /// Removes the first `records`, and returns the writes of those that differ from this site's. They
+    /// fit into one change.
     fn create_copy_writes(
         &self,
-        (records, version): (Vec<(String, Record)>, u64),
+        &mut (ref mut records, version): &mut (VecDeque<(String, Record)>, u64),
         progress: RecordProgress,
         is_complete: bool,
     ) -> Vec<RecordWrite> {
         let (mut writes, mut byte_count) = (Vec::new(), 0);
-        for (key, Record { value, .. }) in records {
-            if self.control.get_record(&key).is_none_or(|own| own.value != value) {
-                byte_count += key.len() + value.len() + 8;
-                if byte_count > MAX_CHANGE_LENGTH - 1024 && !writes.is_empty() {
+        while let Some((key, record)) = records.pop_front() {
+            charge_reductions(1);
+            if self.control.get_record(&key).is_none_or(|own| own.value != record.value) {
+                byte_count += key.len() + record.value.len() + 8;
+                let is_full =
+                    byte_count > MAX_CHANGE_LENGTH - 1024 || writes.len() == MAX_RECORD_COUNT;
+                if is_full && !writes.is_empty() {
+                    records.push_front((key, record));
                     return writes;
                 }
-                writes.push(RecordWrite { key, value, expected_version: None });
+                writes.push(RecordWrite { key, value: record.value, expected_version: None });
             }
         }
         let has_completed = progress.has_completed || is_complete;
@@ -233,6 +287,7 @@ impl Node {
                 cursor,
                 record_version,
                 progress,
+                max_byte_count: MirrorBatch::MAX_BYTE_COUNT,
             },
             peer,
         ))
@@ -265,6 +320,17 @@ impl Node {
         EntryResponse { hosts: voters.iter().rev().copied().collect(), batch }
     }
 
+    /// A ledger that is ahead of the reference data could keep a login that a promotion lacks.
+    fn lacks_records(&self, record: &SiteRecord, batch: &MirrorBatch) -> bool {
+        record.role != SiteRole::Primary
+            && read_progress(&self.control).version < Some(batch.reference_version)
+    }
+
+    /// Returns whether `batch` can be appended only once this site has copied more reference data.
+    pub fn is_awaiting_records(&self, batch: &MirrorBatch) -> bool {
+        self.read_copying_record().is_some_and(|record| self.lacks_records(&record, batch))
+    }
+
     /// Proposes the next entries of `batch`, the answer to `request`. Returns whether to call it again.
     pub fn handle_entries(
         &self,
@@ -277,10 +343,8 @@ impl Node {
             return false;
         };
         match batch {
-            // A ledger that is ahead of the reference data could keep a login that a promotion lacks.
             Ok(batch) => {
-                let version = read_progress(&self.control).version;
-                (record.role == SiteRole::Primary || version >= Some(batch.reference_version))
+                !self.lacks_records(&record, batch)
                     && partition.append_mirror_batch(request.requester, batch)
             }
             Err(MirrorRefusal::Diverged(cause)) => {

@@ -11,8 +11,7 @@ use std::time::Duration;
 
 /// The entries that one call takes from memory, on the scheduler thread.
 const STEP_ENTRY_COUNT: u64 = 512;
-/// A batch ends at either limit. With one in flight, a round trip of 70 ms carries over 100 MB/s.
-const MAX_BATCH_BYTE_COUNT: usize = 8 << 20;
+/// A batch ends at this number of entries, or at the bytes that its request allows.
 const MAX_BATCH_ENTRY_COUNT: usize = 16_384;
 
 /// Where a following partition continues.
@@ -82,11 +81,18 @@ impl CommitEvidence {
 }
 
 impl MirrorBatch {
+    /// The most bytes that a request allows. With one in flight, a round trip of 70 ms carries over 100 MB/s.
+    pub const MAX_BYTE_COUNT: usize = 8 << 20;
+
+    /// Returns the size of its entries.
+    pub fn count_bytes(&self) -> usize {
+        self.entries.iter().map(|(_, data)| data.len()).sum()
+    }
+
     /// Returns the cursor of the step that continues this batch, unless it is complete or full.
-    pub fn find_next_cursor(&self) -> Option<MirrorCursor> {
-        let byte_count: usize = self.entries.iter().map(|(_, data)| data.len()).sum();
-        let has_room =
-            byte_count < MAX_BATCH_BYTE_COUNT && self.entries.len() < MAX_BATCH_ENTRY_COUNT;
+    pub fn find_next_cursor(&self, max_byte_count: usize) -> Option<MirrorCursor> {
+        let has_room = self.count_bytes() < max_byte_count.min(Self::MAX_BYTE_COUNT)
+            && self.entries.len() < MAX_BATCH_ENTRY_COUNT;
         let &(position, _) = self.entries.back()?;
         (has_room && self.digest.is_none()).then_some(MirrorCursor::After(position))
     }
@@ -120,15 +126,30 @@ impl UnreadBatch {
         self.archive.is_some()
     }
 
-    /// Completes the step, and checks that it continues the requester's log.
-    pub fn read_entries(self) -> Result<MirrorBatch, MirrorRefusal> {
+    /// Completes the step, and checks that it continues the requester's log. The step ends with the
+    /// entry that reaches `max_byte_count`.
+    pub fn read_entries(self, max_byte_count: usize) -> Result<MirrorBatch, MirrorRefusal> {
         let Self { mut batch, first_index, last_index, fork_count, archive, tail } = self;
-        let read = |archive: Archive| archive.read(first_index, MAX_BATCH_BYTE_COUNT / 4);
+        let read = |archive: Archive| -> lotus_journal::Result<_> {
+            let mut entries = archive.read(first_index, max_byte_count)?;
+            // The requester may have the first entry.
+            if entries.len() == 1 {
+                entries.extend(archive.read(first_index + 1, max_byte_count).unwrap_or_default());
+            }
+            Ok(entries)
+        };
         let mut entries =
             archive.map_or(Ok(Vec::new()), read).or(Err(MirrorRefusal::Unavailable))?;
         let next_index = first_index + entries.len() as u64;
         entries.extend(tail.into_iter().skip_while(|entry| entry.index != next_index));
         entries.retain(|entry| entry.index <= last_index);
+        let mut byte_count = 0;
+        let is_beyond_limit = |entry: &Entry| {
+            byte_count += entry.data.len();
+            byte_count >= max_byte_count
+        };
+        let last_position = entries.iter().skip(1).position(is_beyond_limit);
+        entries.truncate(last_position.map_or(usize::MAX, |position| position + 2));
         let first_term = entries.first().ok_or(MirrorRefusal::Unavailable)?.term;
         let expected_term = match batch.cursor {
             MirrorCursor::After(position) => Some(position.term),

@@ -40,8 +40,10 @@ impl RetentionCoordinator {
 
     /// Takes the policy and the goal from `ledger`, and returns its generation.
     fn follow_ledger(&mut self, ledger: &Ledger) -> u64 {
-        let rules = ledger
-            .get_settings()
+        // A standby site that is low on space copies no entry, and so no setting that would free it.
+        let copied_settings =
+            ledger.site.is_following.then(&*self.partition.find_settings).flatten();
+        let rules = (copied_settings.as_deref().or(ledger.get_settings()))
             .and_then(|text| self.partition.rules_parser.parse_rules(text).ok());
         let (policy, day) =
             (rules.map(|rules| rules.retention).unwrap_or_default(), &ledger.trading_day);
@@ -72,6 +74,14 @@ impl RetentionCoordinator {
         self.reports
             .retain(|node, report| nodes.contains(*node) && report.generation == own.generation);
         let silent_nodes = nodes - self.reports.keys().copied().collect();
+        // A node may have stopped before this site had a standby site to wait for.
+        let stale_reports = self
+            .reports
+            .iter_mut()
+            .filter(|(node, _)| **node != local_node && peers.is_suspected(**node));
+        for (_, report) in stale_reports.filter(|(_, report)| report.standby_index == u64::MAX) {
+            report.standby_index = 0;
+        }
         let reports = ReplicaReports {
             reports: self.reports.values().copied().collect(),
             is_complete: silent_nodes.is_empty(),

@@ -75,12 +75,15 @@ fn read_entries(
         let answer = |node: &Node| node.answer_entry_request(EntryRequest { cursor, ..request });
         let EntryResponse { hosts, batch } =
             call_node(site, (host, Some(request.partition)), answer)?;
-        Some(EntryResponse { hosts, batch: batch.and_then(|batch| batch.read_entries()) })
+        Some(EntryResponse {
+            hosts,
+            batch: batch.and_then(|batch| batch.read_entries(request.max_byte_count)),
+        })
     };
     let mut response = read_step(request.cursor)?;
     // A second step covers their joining, and longer backlogs cover partial batches.
     if let Ok(batch) = &mut response.batch
-        && let Some(cursor) = batch.find_next_cursor()
+        && let Some(cursor) = batch.find_next_cursor(2 * request.max_byte_count)
         && let Ok(step) = read_step(cursor)?.batch
     {
         batch.append_step(step);
@@ -138,20 +141,28 @@ impl Link {
                 call_node(own, local, |node| node.create_entry_request(partition))
                     .flatten()
                     .and_then(|(request, peer)| {
+                        // Small limits end a step inside the entries that are in memory.
+                        let max_byte_count = self.random.choose(&[4096, request.max_byte_count]);
+                        let request = EntryRequest { max_byte_count, ..request };
                         Some(Phase::EntriesRequested(select_host(peer)?, request))
                     })
             }
             (Phase::RecordsRequested(host, request), _) => {
                 let nodes = list_nodes(other);
-                call_node(other, (host, None), |node| node.answer_record_request(request, nodes))
+                let answer = |node: &Node| {
+                    let mut response = node.answer_record_request(request, nodes);
+                    while node.continue_record_response(&mut response) {}
+                    response
+                };
+                call_node(other, (host, None), answer)
                     .map(|response| Phase::RecordsAnswered(Box::new(response)))
             }
-            (Phase::RecordsAnswered(response), _) => {
+            (Phase::RecordsAnswered(mut response), _) => {
                 if !response.is_current {
                     selector.record_failure();
                 }
                 let submit = |node: &Node| {
-                    Some(node.get_control().submit(node.handle_record_response(*response)?))
+                    Some(node.get_control().submit(node.handle_record_response(&mut response)?))
                 };
                 call_node(own, local, submit).flatten().map(Phase::Submitting)
             }

@@ -7,13 +7,14 @@ use crate::fault::{Fault, list_two_way_links};
 use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use crate::sites::Sites;
-use lotus_node::{Node, OperatorCommand, SiteChange, SiteRole};
+use crate::sites::{Sites, call_node};
+use lotus_access::ReferenceChange;
+use lotus_node::{Node, OperatorCommand, RecordRequest, SiteChange, SiteRole};
 use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
 use lotus_types::{
-    BookControl, CommandIds, CommandSubject, JournalRecord, OperatorAction, RestrictionScope,
-    SessionId, SiteToken, TradingPhase,
+    BookControl, CommandIds, CommandSubject, FirmId, JournalRecord, OperatorAction,
+    RestrictionScope, SessionId, SiteToken, TradingPhase,
 };
 
 pub(super) fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
@@ -372,10 +373,11 @@ fn retain_one_day(plan: &mut Plan) {
 }
 
 fn end_days(sites: &mut Sites, day_numbers: std::ops::RangeInclusive<u32>) -> Verdict {
+    let primary = usize::from(get_role(sites, 0) != Some(SiteRole::Primary));
     for day_number in day_numbers {
         let phase = TradingPhase::Continuous;
         for request in [MarketRequest::EndDay { day_number }, MarketRequest::SetPhase { phase }] {
-            sites.sites[0].submit_market_request(request);
+            sites.sites[primary].submit_market_request(request);
             sites.run_for(SECOND)?;
         }
     }
@@ -399,6 +401,91 @@ fn retains_a_day_that_the_standby_site_lacks_until_it_has_caught_up() {
         sites.wait_until_synchronized(1)?;
         sites.wait_until(check_expiry)
     });
+}
+
+#[test]
+fn retains_a_day_for_the_standby_site_beside_a_replica_that_stopped_before_the_switchover() {
+    run_sites(retain_one_day, |sites| {
+        // The replicas exchange reports from the first expiry on.
+        end_days(sites, 1..=2)?;
+        let get_start_index =
+            |sites: &mut Sites| sites.sites[1].open_journals().unwrap().get_start_index(PARTITION);
+        sites.wait_until(|sites| {
+            (get_start_index(sites) > 1).then_some(()).ok_or("no expiry".into())
+        })?;
+        sites.sites[1].start_fault(&create_kill(&[2]));
+        sites.switch_over(1, 1)?;
+        sites.wait_until_synchronized(0)?;
+        sites.set_link_cut(true);
+
+        // The standby site lacks the end of day 3, which is due after day 4.
+        end_days(sites, 3..=4)?;
+        sites.run_for(3 * SECOND)?;
+
+        sites.set_link_cut(false);
+        sites.wait_until_synchronized(0)
+    });
+}
+
+#[test]
+fn frees_a_standby_site_that_copies_no_entries_by_the_new_retention_setting() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.has_archive_directory = true;
+        let (market, protection) = (plan.market.clone(), plan.protection);
+        plan.edited_rules = lotus_options::VenueRules { market, protection, ..Default::default() };
+        plan.edited_rules.retention.retained_day_count = Some(0);
+    };
+    run_sites(adjust_plan, |sites| {
+        end_days(sites, 1..=1)?;
+        sites.sites[0].set_trading(false);
+        sites.run_for(2 * SECOND)?;
+        // The recorded output gives way, so the disks are filled repeatedly.
+        for _ in 0..6 {
+            let Simulation { nodes, plan, .. } = &mut sites.sites[1];
+            let free_bytes = Some(plan.store.disk_reserve_size * 3 / 4);
+            nodes.iter_mut().for_each(|node| node.set_free_bytes(free_bytes));
+            sites.run_for(SECOND)?;
+        }
+        let status = sites.read_site(1).1.remove(&PARTITION);
+        assert!(
+            status.as_ref().and_then(|it| it.lag_ms).is_none_or(|lag| lag > 1000),
+            "{status:?}"
+        );
+
+        super::retention::edit_settings(&mut sites.sites[0], 0)?;
+
+        sites.wait_until(|sites| {
+            let start_index = sites.sites[1].open_journals().unwrap().get_start_index(PARTITION);
+            (start_index > 1).then_some(()).ok_or("the standby site keeps day 1".into())
+        })
+    });
+}
+
+#[test]
+fn answers_with_the_records_of_many_changes_in_one_round_trip() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            for batch in 0..12 {
+                let add_firm = |id| ReferenceChange::AddFirm(FirmId(id), format!("New firm {id}"));
+                let changes = (100..200).map(|id| add_firm(100 * batch + id)).collect();
+                assert_eq!(sites.sites[0].submit_changes(0, changes), Some(100));
+                sites.run_for(300 * MILLISECOND)?;
+            }
+            let answer = |node: &Node| {
+                let request = RecordRequest { epoch: 1, is_copying: true, after_version: Some(0) };
+                let mut response = node.answer_record_request(request, Vec::new());
+                while node.continue_record_response(&mut response) {}
+                response.is_complete
+            };
+            assert_eq!(call_node(&mut sites.sites[0], (0, None), answer), Some(true));
+
+            sites.set_link_cut(false);
+            sites.check_clients()?;
+            sites.check_copy(0)
+        },
+    );
 }
 
 #[test]

@@ -111,6 +111,8 @@ fn change_settings(
             );
         }
         release_disk_reserves(&config)?;
+        let errors = lotus_admin::release_other_site_reserves(&config);
+        crate::output::print_warnings(errors.iter().map(|error| format!("{error:#}")));
     }
     // After a stall, `start_settings` may include a later command, so any change is a conflict.
     let (version, _) = match has_read_stalled {

@@ -17,6 +17,7 @@ mod recovery;
 mod reference;
 mod retention_upgrade;
 mod site;
+mod site_link;
 mod status;
 mod threads;
 
@@ -123,7 +124,7 @@ pub(super) fn start_server(
     };
     retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
     disk_monitor::start_monitor(api.clone(), &config.settings)?;
-    site::start_link(api.clone(), config)?;
+    site_link::start_link(api.clone(), config)?;
     let router = Router::new()
         .merge(backup::create_routes())
         .merge(faults::create_routes())
