@@ -77,6 +77,24 @@ fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
 }
 
 #[test]
+#[should_panic(expected = "an expired outcome has stopped the session")]
+fn known_issue_expired_outcome_stops_session() {
+    let mut harness = Harness::log_in();
+    harness.send_order(1);
+    harness.close();
+    harness.wait_for_login();
+    harness.deliver(create_login_accepted(0));
+    harness.take_events();
+
+    let partition = PartitionId(1);
+    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number: 7 });
+
+    let events = harness.take_events();
+    let stop = SessionEvent::Stopped(DisconnectReason::Expired(partition));
+    assert!(!events.contains(&stop), "an expired outcome has stopped the session: {events:?}");
+}
+
+#[test]
 fn surfaces_duplicate_and_skipped_reports_without_passing_them_on() {
     let mut harness = Harness::log_in();
     let [first, second] = [0, 0].map(|index| harness.send_order(index).request_id);

@@ -59,6 +59,24 @@ fn reuses_the_locate_code_of_a_delisted_instrument_after_the_day() {
     assert_eq!(relisted, [("S0".to_owned(), 3)]);
 }
 
+/// A name and its last sequence must stay, because a new listing continues that sequence.
+#[test]
+#[should_panic(expected = "delisted instruments keep their slots")]
+fn known_issue_delisting_frees_no_instrument() {
+    const INSTRUMENT_COUNT: usize = 100;
+    let mut replay = create_replay(INSTRUMENT_COUNT);
+    let delistings = (0..INSTRUMENT_COUNT).map(|index| create_delisting(&format!("S{index}")));
+    apply_commands(&mut replay, delistings);
+    apply_commands(&mut replay, create_day_end(INSTRUMENT_COUNT as InstrumentIndex));
+    assert_eq!(replay.ledger.trading_day.get_day_number(), 2);
+
+    let listings = (INSTRUMENT_COUNT..2 * INSTRUMENT_COUNT).map(|index| create_listing(index, 1));
+    apply_commands(&mut replay, listings);
+
+    let slot_count = replay.ledger.instruments.len();
+    assert_eq!(slot_count, INSTRUMENT_COUNT, "delisted instruments keep their slots");
+}
+
 #[test]
 fn keeps_a_delisted_instrument_on_itch_while_its_book_has_orders() {
     let mut replay = create_empty_book();

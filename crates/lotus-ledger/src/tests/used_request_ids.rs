@@ -62,3 +62,26 @@ fn declines_used_ids_after_their_reports_have_expired() {
     assert_eq!(send_orders(replay, &ids), [false; 300]);
     assert_eq!(send_orders(replay, &[ids[0] + 1]), [true]);
 }
+
+#[test]
+#[should_panic(expected = "expired logins enlarge the snapshot")]
+fn known_issue_used_request_ids_grow_forever() {
+    const LOGIN_COUNT: u64 = 300;
+    let replay = &mut create_empty_book();
+    let [first_size, second_size] = [0, LOGIN_COUNT].map(|first_login| {
+        for login in first_login..first_login + LOGIN_COUNT {
+            assert_eq!(send_orders(replay, &[FIRST_ID + login * BLOCK_LENGTH]), [true]);
+            let sale = create_order(replay.ledger.applied_index, Side::Sell, 1, 1);
+            let Command::Request(mut request) = sale else { unreachable!() };
+            request.login_token = replay.ledger.applied_index - 1;
+            assert!(apply_commands(replay, [Command::Request(request)]).reports.len() > 1);
+            apply_commands(replay, [Command::Expire(replay.ledger.applied_index)]);
+        }
+        replay.encode_snapshot().len() as u64
+    });
+
+    assert!(
+        second_size < first_size + LOGIN_COUNT,
+        "expired logins enlarge the snapshot from {first_size} to {second_size} bytes"
+    );
+}

@@ -236,7 +236,7 @@ fn check_election_with_threads(
             _ => panic!("unexpected {report:?}"),
         };
         let actual = Vec::from_iter(list_reports(simulation).into_iter().map(get_order_id));
-        assert_eq!(actual, Vec::from_iter(1..=11));
+        assert_eq!(actual, Vec::from_iter(1..=11), "seed {seed}: after {max_sync_count} syncs");
         faults.iter().chain([&cut]).for_each(|fault| simulation.end_fault(fault));
         Ok(())
     });
@@ -247,6 +247,14 @@ fn check_election_with_threads(
 fn delays_unsent_orders_by_two_syncs_in_an_election() {
     (0..20)
         .for_each(|seed| check_orders_across_an_election((seed, 100 * MICROSECOND), |_| None, 3));
+}
+
+/// Seed 133 fails. So does about one in 100, in case a change alters its random choices.
+#[test]
+#[should_panic(expected = "after 3 syncs")]
+fn known_issue_order_after_failover_waits_for_fence() {
+    (133..2000)
+        .for_each(|seed| check_election_with_threads((seed, 100 * MICROSECOND, 1), |_| None, 3));
 }
 
 #[test]

@@ -380,6 +380,44 @@ fn grows_to_five_voters_and_survives_two_failures() {
     scenario.finish();
 }
 
+/// Node `n` is in the zone of node `n + 3`.
+#[test]
+#[should_panic(expected = "no commit without the zone of two of four voters")]
+fn known_issue_replica_change_stops_at_zone_failure() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.set_target(&[0, 1, 2, 3, 4]);
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+        world.checker.configurations.iter().any(|step| step.voters.count_ones() > 3)
+    });
+    let (voters, _) = *scenario.list_steps().last().unwrap();
+    let zone = (0..3).find(|zone| voters >> (zone + 3) & 1 == 1).unwrap();
+
+    scenario.inject(&[Crash(zone), Crash(zone + 3)]);
+
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    let gap = scenario.measure_longest_gap(2 * ELECTION_TIMEOUT);
+    assert!(gap < ELECTION_TIMEOUT, "no commit without the zone of two of four voters");
+}
+
+/// Node 3 is blocked by the dead node 0, so the leader removes its vote. Node 1 fails before that commits.
+#[test]
+#[should_panic(expected = "three of five replicas accept no forced recovery")]
+fn known_issue_five_replicas_stall_during_voter_replacement() {
+    let mut scenario = Scenario::start_with_spares(5);
+    scenario.change_voters(&[2, 0, 1, 3, 4]);
+    scenario.inject(&[Crash(0), Wipe(3), Start(3)]);
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(2).unwrap().get_status().voters.len() == 4
+    });
+    scenario.inject(&[Crash(1)]);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(2).committed_voters.len(), 5);
+
+    let actual = scenario.0.force_survivors(&[2, 3, 4]);
+
+    assert!(actual.is_ok(), "three of five replicas accept no forced recovery: {actual:?}");
+}
+
 #[test]
 fn moves_every_voter_including_the_leader_with_one_short_pause() {
     let mut scenario = Scenario::start_with_spares(3);

@@ -131,6 +131,28 @@ fn opens_the_original_day_once_the_recall_of_an_abandoned_command_is_aborted() {
 }
 
 #[test]
+#[should_panic(expected = "the cut-off partition has not opened")]
+fn known_issue_recalled_day_waits_for_control_group() {
+    run_cluster((6, 2), schedule_three_days, |simulation| {
+        let (partition, cut, node) = create_cut(simulation);
+        run_until(simulation, 4 * SECOND)?;
+        assert!(simulation.poll_settings_command(create_command(node)).is_err());
+        simulation.run_for(300 * MILLISECOND)?;
+
+        simulation.start_fault(&cut);
+
+        // The control group aborts the recall at 9 s.
+        run_until(simulation, 9900 * MILLISECOND)?;
+        let status = simulation.get_market_status(partition).unwrap();
+        let is_waiting = (status.phase, status.wait_cause) == (Closed, Some(WaitCause::Recalled));
+        assert!(!is_waiting, "the cut-off partition has not opened");
+        assert_days(simulation, (2, 1, Continuous));
+        simulation.end_fault(&cut);
+        run_until(simulation, 21 * SECOND)
+    });
+}
+
+#[test]
 fn opens_closes_and_ends_undated_days_without_the_control_group() {
     run_cluster(
         (6, 2),

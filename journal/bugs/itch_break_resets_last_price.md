@@ -1,0 +1,9 @@
+# The break of an auction trade resets the last price of ITCH readers
+
+Status: open
+
+- **Found by** a review of the fix of [broken auction trades](itch_counts_broken_auction_trade.md).
+- **Symptom.** An auction trades at 10.00, a later trade is at 10.10, and the operator breaks a part of the auction. A reader that takes the last trade message for the last price shows 10.00 until the next trade.
+- **Cause.** ITCH can break only a whole `Q`, so a new `Q` carries the rest of the auction's volume. It looks like a new trade.
+- **Fix.** Open. One `Q` for each trade, or printable `C` messages, would need no correction. Either changes every auction for readers that expect its volume in one `Q`, and neither was built.
+- **Test.** The known-issue script `itch_break_resets_last_price.py`.

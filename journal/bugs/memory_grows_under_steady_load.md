@@ -1,0 +1,9 @@
+# A node's memory grows from one equal load to the next
+
+Status: open
+
+- **Found by** [the final check of 0.4.0](../final-check-0.4.0.md).
+- **Symptom.** Over 30 loads with retention, the largest node grew from 495 to 833 MB, and had not levelled.
+- **Cause.** Not established, and the live heap has not been profiled. A smaller repetition found two contributions and no leak: each `lotus bench` leaves its resting orders, which a cut does not expire, and the allocator returns no memory.
+- **Fix.** Open, and none was tried.
+- **Test.** The optional known-issue script `memory_grows_under_steady_load.py`. Its three nodes together had 638 MB after load 10 and 853 MB after load 30. It does not tell resting orders from a leak; `--control` expires them.
