@@ -32,14 +32,19 @@ fn resolves_in_doubt_requests_by_replay_or_voids_them() {
     assert_eq!(harness.machine.get_outstanding_count(), 1);
 }
 
-#[test]
-fn voids_nothing_when_replay_complete_reveals_a_gap() {
+fn reconnect_with_order_in_doubt(partition: u16) -> Harness<SessionState> {
     let mut harness = Harness::log_in();
-    harness.send_order(0);
+    harness.send_order(partition);
     harness.close();
     harness.wait_for_login();
     harness.deliver(create_login_accepted(0));
     harness.take_events();
+    harness
+}
+
+#[test]
+fn voids_nothing_when_replay_complete_reveals_a_gap() {
+    let mut harness = reconnect_with_order_in_doubt(0);
 
     harness.deliver(create_replay_complete(0, 1));
 
@@ -55,12 +60,7 @@ fn voids_nothing_when_replay_complete_reveals_a_gap() {
 
 #[test]
 fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
-    let mut harness = Harness::log_in();
-    harness.send_order(1);
-    harness.close();
-    harness.wait_for_login();
-    harness.deliver(create_login_accepted(0));
-    harness.take_events();
+    let mut harness = reconnect_with_order_in_doubt(1);
 
     let (partition, last_report_number) = (PartitionId(0), 7);
     harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
@@ -79,12 +79,7 @@ fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
 #[test]
 #[should_panic(expected = "an expired outcome has stopped the session")]
 fn known_issue_expired_outcome_stops_session() {
-    let mut harness = Harness::log_in();
-    harness.send_order(1);
-    harness.close();
-    harness.wait_for_login();
-    harness.deliver(create_login_accepted(0));
-    harness.take_events();
+    let mut harness = reconnect_with_order_in_doubt(1);
 
     let partition = PartitionId(1);
     harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number: 7 });
