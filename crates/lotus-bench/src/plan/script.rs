@@ -181,7 +181,7 @@ impl Script {
     fn read_export(path: &Path, mut reader: TableReader) -> Result<Self, ConfigError> {
         let mut script = Self::default();
         while let Some(row) = reader.read_row()? {
-            let action = row.get_text(ACTION)?;
+            let action = &*row.get_text(ACTION)?.to_ascii_lowercase();
             if UNSUPPORTED_EXPORT_ACTIONS.contains(&action) {
                 let cause = format!(
                     "action {action:?} is an order with options, which a script cannot send; remove \
@@ -349,7 +349,7 @@ mod tests {
         };
         let rows = format!(
             "1,4,1,mass_quote,0,,ACME,,,,,\n1,4,1,new,{},,ACME,B,10,5,day,1\n\
-             2,4,1,set_limit,0,,*0,,,,,\n3,4,1,new,7,,ACME,S,10,5,day,\n",
+             2,4,1,Set_Limit,0,,*0,,,,,\n3,4,1,NEW,7,,ACME,S,10,5,day,\n",
             OrderId::BID_QUOTE
         );
 
