@@ -546,7 +546,7 @@ fn keeps_the_orders_of_a_client_whose_attach_waits_for_slow_disks() {
 fn add_partitions(plan: &mut Plan) {
     let nodes = (0..6).map(|index| crate::plan::NodePlan { zone: index % 3, ..plan.nodes[0] });
     plan.nodes.extend(Vec::from_iter(nodes));
-    (plan.partition_count, plan.probe_symbols) = (3, lotus_types::Symbol::list_probes(3));
+    (plan.partition_count, plan.probe_symbols) = (9, lotus_types::Symbol::list_probes(9));
 }
 
 fn find_last_report(
@@ -564,7 +564,7 @@ fn find_last_report(
 fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
     run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
-        let partition = simulation.plan.instruments[0].symbol.get_partition(3);
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
         let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
         let kill = create_kill(&[voters[0].get_index(), voters[1].get_index()]);
         simulation.start_fault(&kill);
@@ -598,17 +598,21 @@ fn makes_no_transition_on_an_isolated_leader_while_a_session_has_protected_order
     };
     run_with_plan(GRACE_PERIOD, adjust_plan, 0..1, |simulation, _| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
-        let partition = simulation.plan.instruments[0].symbol.get_partition(3);
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
         let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
         let side = [voters[0].get_index(), voters[1].get_index()];
         let others = Vec::from_iter((0..simulation.nodes.len()).filter(|it| !side.contains(it)));
         stop_client(simulation);
 
         let cut = Fault::Cut { links: list_two_way_links(&side, &others) };
-        run_fault(simulation, &cut, CLOSE_TIME + 2 * SECOND - simulation.now)?;
+        simulation.start_fault(&cut);
+        simulation.run_for(CLOSE_TIME + 2 * SECOND - simulation.now)?;
 
+        assert_ne!(simulation.get_market_status(partition).unwrap().phase, TradingPhase::Closed);
+        simulation.end_fault(&cut);
         simulation.run_for(5 * SECOND)?;
         let last_report = find_last_report(simulation, partition);
+        assert_eq!(simulation.get_market_status(partition).unwrap().phase, TradingPhase::Closed);
         let reason = CancelReason::Disconnected;
         let is_expected =
             matches!(last_report, Some(ReportKind::Canceled { reason: it, .. }) if it == reason);

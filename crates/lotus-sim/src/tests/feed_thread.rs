@@ -389,19 +389,21 @@ fn shows_no_report_to_a_login_that_was_revoked_while_the_node_was_paused() {
         let change = ReferenceChange::AddLogin(session, firm, hashes, Default::default());
         assert!(simulation.change_reference(GATEWAY, change));
         simulation.run_for(SECOND / 2)?;
+        // The node merges the records that it misses only after its replica has caught up.
+        let queue = lotus_runtime::JobQueue::Rebuild(u16::MAX);
+        simulation.nodes[node].occupy_job_queue(queue, simulation.now, 10 * SECOND);
         let pause = Fault::Pause { nodes: vec![node] };
         simulation.start_fault(&pause);
+        simulation.run_for(SECOND)?;
+        super::control_log::write_many_records(simulation, 4)?;
+        assert!(simulation.change_reference(GATEWAY, ReferenceChange::SetSecret(session, None)));
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(&pause);
+        simulation.run_for(2 * SECOND)?;
+
         let mut readers = [false, true].map(|is_drop_copy| {
             Reader::open_as(simulation, (session, node), is_drop_copy, create_subscription(1))
         });
-        simulation.run_for(SECOND)?;
-        let change = ReferenceChange::SetSecret(session, None);
-        assert!(simulation.change_reference(GATEWAY, change));
-        simulation.run_for(SECOND / 2)?;
-        let links = Vec::from_iter((0..4).map(|other| (other, node)));
-        simulation.start_fault(&Fault::Delay { links, delay: 40 * MILLISECOND });
-
-        simulation.end_fault(&pause);
 
         receive_input(simulation, &mut readers, SECOND)?;
         assert_eq!(readers.map(|mut reader| reader.count_stream(1)), [0, 0]);
@@ -413,15 +415,18 @@ fn shows_no_report_to_a_login_that_was_revoked_while_the_node_was_paused() {
 fn serves_no_retransmission_while_the_node_may_have_missed_a_revocation() {
     run_feed_script(|simulation, node| {
         (1..=4).try_for_each(|id| send_action(simulation, create_order(id, Side::Buy, 10)))?;
-        let mut readers = [Reader::open(simulation, node, true, create_subscription(0))];
+        let number = simulation.nodes[node].get_status().unwrap().partitions[0].feed_number;
+        let mut readers = [Reader::open(simulation, node, false, create_subscription(number))];
         receive_input(simulation, &mut readers, 100 * MILLISECOND)?;
+        assert_eq!(readers[0].count_stream(number), 1);
         simulation.nodes[node].stall_scheduler(simulation.now + SECOND);
         receive_input(simulation, &mut readers, 250 * MILLISECOND)?;
-        let mut readers = [Reader::open(simulation, node, false, create_subscription(1))];
+
+        let request = create_subscription(number).encode_frame();
+        simulation.network.send(readers[0].endpoint, &request, simulation.now);
 
         receive_input(simulation, &mut readers, 500 * MILLISECOND)?;
-
-        assert_eq!(readers[0].count_stream(1), 0);
+        assert_eq!(readers[0].count_stream(number), 0);
         Ok(())
     });
 }
