@@ -55,6 +55,33 @@ fn catches_up_after_a_cut_link_and_reports_the_lag_meanwhile() {
 }
 
 #[test]
+#[should_panic(expected = "the leader has handed over")]
+fn known_issue_standby_catches_up_slowly() {
+    run_sites(
+        |plan| (plan.replica, plan.thread_counts) = (Default::default(), vec![1]),
+        |sites| {
+            sites.set_link_cut(true);
+            sites.sites[0].set_trading(false);
+            super::scenarios::send_traffic(&mut sites.sites[0], 40_000)?;
+            sites.run_for(SECOND)?;
+            let leader = sites.sites[1].find_leader(PARTITION).unwrap();
+            for node in REPLICAS {
+                sites.sites[1].start_fault(&Fault::SlowProcessor { node, cost: MILLISECOND / 2 });
+            }
+
+            sites.set_link_cut(false);
+            for _ in 0..500 {
+                sites.run_for(10 * MILLISECOND)?;
+                // All replicas are equally slow, so a successor only fetches the batch again.
+                let actual = sites.sites[1].find_leader(PARTITION);
+                assert_eq!(actual, Some(leader), "the leader has handed over");
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn trades_on_neither_site_while_the_link_is_cut_after_the_seal() {
     run_sites(
         |_| {},
