@@ -41,6 +41,8 @@ const BACKUP_FORMAT_VERSION: u16 = 4;
 /// can continue a copy long after its run has failed, so it never gets a path of the backup itself.
 const STAGING_PREFIX: &str = "unfinished-copies-";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// An election or a hand-over in progress must not fail a scheduled backup.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
 
 /// The JSON body of `POST /partitions/{partition}/backup`.
@@ -99,7 +101,14 @@ fn write_backup(
     let fetch_status = || ClusterStatus::fetch_nodes(config, STATUS_TIMEOUT, is_responsive);
     let find_version =
         |status: &ClusterStatus| status.get_cluster_version().max(status.get_rules_version());
-    let status = fetch_status();
+    let mut status = fetch_status();
+    crate::process::wait_until(LEADER_TIMEOUT, || {
+        let has_leaders = status.partitions.iter().all(|partition| partition.leader.is_some());
+        if !has_leaders {
+            status = fetch_status();
+        }
+        Ok(has_leaders)
+    })?;
     let first_version = find_version(&status);
     let ClusterStatus { nodes, partitions, .. } = status;
     for partition in partitions {
