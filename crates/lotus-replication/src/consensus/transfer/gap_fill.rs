@@ -48,6 +48,15 @@ impl Transfers {
             }
         }
         fill.nodes_with_gap = fill.nodes_with_gap | header.lacking_nodes | transfer.source.into();
+        // The same holds if the source has the gap too. Its terms show that it has a later snapshot.
+        let term_end = header.terms.as_ref().and_then(|terms| terms.term_ends.last());
+        let last_index = fill.last_index;
+        if term_end.is_some_and(|end| end.index > last_index)
+            && transfer.next_index <= last_index
+            && self.backfill.snapshots.last() < Some(&last_index)
+        {
+            return transfer.skip_entries(last_index + 1);
+        }
         self.leave_source(core);
     }
 

@@ -287,3 +287,22 @@ fn remembers_that_a_dead_replica_lacks_a_lost_gap_while_it_awaits_a_new_one() {
 
     assert_eq!(scenario.0.get_consensus(0).unwrap().list_lost_gaps(), [1..=199]);
 }
+
+#[test]
+fn fetches_a_later_snapshot_if_its_state_depends_on_a_lost_range() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    scenario.wait_until(10 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 400);
+
+    for (node, last_snapshot_index) in [(0, 150), (1, u64::MAX), (2, 150)] {
+        let archive = &mut scenario.0.nodes[node].disk.archive;
+        archive.entries.retain(|index, _| *index > 150);
+        archive.snapshots.retain(|index, _| *index > last_snapshot_index);
+        scenario.0.report_coverage(node);
+    }
+
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| {
+        let archive = &world.nodes[1].disk.archive;
+        archive.can_rebuild(archive.get_last_position().index)
+            && world.get_consensus(1).unwrap().get_history_status().lost_entry_count == 150
+    });
+}
