@@ -23,7 +23,7 @@ The donor's log is the only record of a gift. Totals for each pair make a repeat
 ## Traps
 
 - **A forced recovery forgets a gift.** The new generation has no unused credit until it has merged every peer's totals. Each peer logs that generation before it answers, or a late message
-  of the lost history could still arrive. If both ends of a gift lose it and the receiver had passed it on, the receiver's share is negative until it has collected the difference.
+  of the lost history could still arrive. If both ends of a gift lose it and the receiver had passed it on, the receiver's share is negative until it has collected the difference, and [no new generation uses its own](bugs/restore_lets_trades_exceed_credit.md) until then.
 - **Partitions end their day at different times.** Credit that the end of a day frees could be used again on that day elsewhere, so a receiver ignores gifts from a later day.
 - **Two partitions that both lack credit** would take it from each other for ever. The one with the lower number keeps its reservation.
 - **A rejection must be certain.** Another partition's live orders can be canceled at any time, so only its trades, which grow all day, turn a refusal into a rejection.

@@ -192,7 +192,7 @@ impl JournalModel {
     ) {
         self.protection.count_report(actual.0, &actual.1, self.rules_version);
         if let Some(firm) = self.protection.get_firm(actual.0) {
-            self.risk.count_report(actual.0, firm, &actual.1);
+            self.risk.count_report((actual.0, firm), &actual.1, self.rules_version);
         }
         self.cancel_jobs.check_report(actual.0, &actual.1, violations);
         self.breaks.add_report(actual);
@@ -272,7 +272,7 @@ impl JournalModel {
     ) {
         self.check_output_complete(violations);
         self.protection.end_day();
-        self.risk.scopes.values_mut().for_each(|scope| scope.traded_value = 0);
+        self.risk.reset_traded_values();
         self.cancel_jobs.check_day_end(violations);
         self.breaks.check_sides_complete(violations);
         self.breaks = BreakModel::default();

@@ -67,6 +67,10 @@ impl ProtectionModel {
         self.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches)
     }
 
+    pub(crate) fn has_default_limits(&self, firm: FirmId) -> bool {
+        self.firms.get(&firm).is_none_or(|model| model.limits.is_none())
+    }
+
     /// Returns whether the default limits have a credit limit, and the firms whose own limits do.
     pub(crate) fn list_credit_limited_firms(&self) -> (bool, Vec<FirmId>) {
         let firms =

@@ -40,6 +40,12 @@ pub(crate) struct RiskModel {
     uncovered_prices: Vec<Option<Price>>,
     initial_share: u64,
     needs_synchronization: bool,
+    /// Whether the last synchronization may still cancel orders.
+    is_finishing_synchronization: bool,
+    /// The higher limits that other partitions may still use. `None` stands for the default limit.
+    previous_limits: BTreeMap<Option<RiskScope>, CreditLimit>,
+    /// Today's trades of the firms that are not tracked, from rules version 5.
+    untracked_trades: BTreeMap<RiskScope, u128>,
 }
 
 impl RiskModel {
@@ -100,7 +106,25 @@ impl RiskModel {
         }
     }
 
-    pub fn count_report(&mut self, session: SessionId, firm: FirmId, report: &Report) {
+    pub fn reset_traded_values(&mut self) {
+        self.scopes.values_mut().for_each(|scope| scope.traded_value = 0);
+        self.untracked_trades.clear();
+    }
+
+    pub fn count_report(
+        &mut self,
+        (session, firm): (SessionId, FirmId),
+        report: &Report,
+        rules_version: u16,
+    ) {
+        if let ReportKind::Executed { price, quantity, .. } = report.kind
+            && !self.is_tracked(firm)
+            && rules_version >= 5
+        {
+            for scope in self.get_scope(session, firm).iterate_enclosing() {
+                *self.untracked_trades.entry(scope).or_default() += compute_value(price, quantity);
+            }
+        }
         if let ReportKind::Executed { order_id, price, quantity, .. } = report.kind
             && self.is_tracked(firm)
         {
@@ -164,6 +188,12 @@ impl JournalModel {
                 risk.scopes.iter().filter(|(_, model)| model.limits.max_traded_notional > 0);
             risk.tracked_firms.extend(scopes.map(|(scope, _)| scope.firm).chain(firms));
             risk.tracks_all_firms |= has_default;
+            for (scope, value) in std::mem::take(&mut risk.untracked_trades) {
+                match risk.is_tracked(scope.firm) {
+                    true => risk.scopes.entry(scope).or_default().traded_value += value,
+                    false => _ = risk.untracked_trades.insert(scope, value),
+                }
+            }
             for (&symbol, book) in &self.books {
                 for order in book.iterate_live_orders() {
                     if risk
@@ -195,7 +225,17 @@ impl JournalModel {
     fn get_grant(&self, scope: RiskScope) -> Option<u128> {
         let share =
             if self.risk.needs_synchronization { 0 } else { self.risk.get_share(scope).max(0) };
-        Some(self.find_credit_limit(scope)?.compute_grant(share as u128))
+        let (limit, share) = (self.find_credit_limit(scope)?, share as u128);
+        let find_previous = |scope| self.risk.previous_limits.get(&scope).copied();
+        let own_limit = CreditLimit::from_notional(self.risk.get_limits(scope).max_traded_notional);
+        let previous_default = find_previous(None)
+            .filter(|_| scope.risk_group.0 == 0 && self.protection.has_default_limits(scope.firm))
+            .map(|previous| previous.min(own_limit.unwrap_or(previous)));
+        let previous_limits = find_previous(Some(scope)).into_iter().chain(previous_default);
+        let grants = previous_limits
+            .filter(|&it| it > limit)
+            .map(|it| limit.compute_interim_grant(share, it));
+        grants.chain([limit.compute_grant(share)]).min()
     }
 
     /// Returns the values of today's trades and of the live orders.
@@ -236,10 +276,16 @@ impl JournalModel {
     pub(crate) fn is_needless_cancel(&mut self, symbol: Symbol, control: BookControl) -> bool {
         let BookControl::CancelUncovered(session, order_id) = control else {
             self.risk.uncovered_prices.clear();
+            self.risk.is_finishing_synchronization = false;
             return false;
         };
         let Some(book) = self.books.get(&symbol) else { return true };
         let Some(order) = book.get_order(session, order_id) else { return true };
+        if self.risk.is_finishing_synchronization
+            && self.iterate_scopes(&order).any(|scope| self.exceeds_grant(scope, 0))
+        {
+            return false;
+        }
         let (price, orders) = if order.options.terms.is_stop() {
             let is_next = book.find_triggered_stop() == Some(order);
             (is_next.then(|| book.find_activation_price(&order)), vec![order])
@@ -376,7 +422,14 @@ impl JournalModel {
     pub(crate) fn check_credit_event(&mut self, event: CreditEvent, violations: &mut Violations) {
         match event {
             CreditEvent::InitialShare(share) => self.risk.initial_share = share,
-            CreditEvent::Synchronized(value) => self.risk.needs_synchronization = !value,
+            CreditEvent::Synchronized(value) => {
+                self.risk.needs_synchronization = !value;
+                self.risk.is_finishing_synchronization = value && self.rules_version >= 5;
+            }
+            CreditEvent::PreviousLimit(scope, Some(limit)) => {
+                _ = self.risk.previous_limits.insert(scope, limit)
+            }
+            CreditEvent::PreviousLimit(scope, None) => _ = self.risk.previous_limits.remove(&scope),
             CreditEvent::Transferred(scope, peer, new) => {
                 let transfers = &mut self.risk.scopes.entry(scope).or_default().transfers;
                 let old = transfers.insert(peer, new).unwrap_or_default();
@@ -387,7 +440,9 @@ impl JournalModel {
                     add_violation!(violations, "the totals were {old:?} before {event:?}");
                 } else if is_gift
                     && (self.risk.get_share(scope) < 0
-                        || self.get_grant(scope).is_none_or(|it| it < exposure()))
+                        || self.find_credit_limit(scope).is_none_or(|limit| {
+                            limit.compute_grant(self.risk.get_share(scope) as u128) < exposure()
+                        }))
                 {
                     add_violation!(violations, "{event:?} gives away credit that is in use");
                 }

@@ -67,6 +67,7 @@ impl Settings {
             if let Some(message) = settings.describe_removed_settings().pop() {
                 return Err(SettingError(message));
             }
+            settings.check_new_values().map_err(|cause| SettingError::new(key, &cause))?;
         }
         *self = Self::convert_table(table, "")?;
         Ok(())
@@ -246,6 +247,17 @@ mod tests {
             let actual = create_settings(arguments).unwrap_err().to_string();
             assert!(actual.contains(expected), "expected {expected:?}, got {actual:?}");
         }
+    }
+
+    #[test]
+    fn refuses_a_new_credit_limit_that_no_report_can_state_and_keeps_a_stored_one() {
+        assert!(create_settings("max_traded_notional=1844674407370955").is_ok());
+        let error = create_settings("max_traded_notional=1844674407370956").unwrap_err();
+        assert!(error.to_string().contains("maximum of 1844674407370955"), "{error}");
+
+        let stored = Settings { max_traded_notional: 10u64.pow(16), ..Settings::default() };
+        let mut settings = stored.with_venue_settings(&stored.format_venue_settings()).unwrap();
+        assert_eq!(settings.set("max_open_orders", "5"), Ok(()));
     }
 
     #[test]

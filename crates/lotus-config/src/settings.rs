@@ -254,6 +254,15 @@ impl Settings {
             && !self.discard_unarchived_days
     }
 
+    /// Checks the bounds that stored settings are exempt from, because earlier releases had none.
+    pub(crate) fn check_new_values(&self) -> Result<(), String> {
+        let maximum = lotus_types::CreditLimit::MAX_NEW_NOTIONAL;
+        match self.max_traded_notional <= maximum {
+            true => Ok(()),
+            false => Err(format!("{} exceeds the maximum of {maximum}", self.max_traded_notional)),
+        }
+    }
+
     /// Turns off cancel on disconnect, self-trade prevention, price bands, risk limits and throttles.
     pub fn disable_protection(&mut self) {
         (self.self_trade_prevention, self.price_bands) = (SelfTradePrevention::Off, false);

@@ -71,6 +71,11 @@ pub enum WaitCause {
     /// Its leader may have missed a change of the settings, the days or a revocation.
     #[error("the partition has yet to catch up with the reference data")]
     ReferenceOutdated,
+    /// Its lost history may have given away the credit of its live orders.
+    #[error(
+        "orders under a credit limit cannot trade until every partition has answered the new generation"
+    )]
+    CreditUnknown,
 }
 
 /// Who has set the market phase. The order is part of the journal format.

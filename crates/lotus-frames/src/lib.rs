@@ -123,6 +123,18 @@ pub enum CreditBody {
         /// The recipient's generation, which the sender has logged.
         generation: u64,
     },
+    /// From cluster version 5, like the following: a new generation has merged all pages, and asks
+    /// for the scopes whose shares are negative.
+    OverdraftRequest,
+    /// The answer, from a partition that has merged all pages too. The entries are those scopes.
+    Overdrafts {
+        /// The recipient's generation.
+        generation: u64,
+    },
+    /// Asks whether the recipient keeps a lower limit.
+    LimitCheck(lotus_ledger::LimitCheck),
+    /// It does, except for the entries' scopes.
+    LimitConfirmation(lotus_ledger::LimitCheck),
 }
 
 impl Item for CreditMessage {}

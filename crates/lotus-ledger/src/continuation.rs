@@ -9,6 +9,7 @@ use super::look_ahead::LogOffset;
 use super::protection::{JobSteps, MassStatus, Sweep};
 use super::quotes::{QuoteSteps, Withdrawal};
 use super::restrictions::VenuePass;
+use super::risk::UncoveredOrders;
 use super::uncross::Uncross;
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
@@ -26,6 +27,7 @@ pub(super) enum Continuation {
     Quotes(Box<QuoteSteps>),
     Withdrawal(Withdrawal),
     Venue(VenuePass),
+    UncoveredOrders(UncoveredOrders),
     /// The start of the ITCH session that follows a skipped day.
     DaySkip(Restatement),
     /// An incoming order with many trades.
@@ -81,6 +83,7 @@ impl Ledger {
                 self.continue_match(*instrument, *request_id, step)
             }
             Continuation::NextStop => self.activate_next_stop(step).map(|()| true),
+            Continuation::UncoveredOrders(orders) => self.cancel_uncovered_order(orders, step),
             Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
             Continuation::Rules(instrument) => self.continue_rules(instrument, step),
             Continuation::UnpreparedRequest(command, firm, order_count, prepared_count) => step

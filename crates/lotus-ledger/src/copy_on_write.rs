@@ -201,9 +201,14 @@ impl<K: ShardKey, V: Clone> SharedMap<K, V> {
         self.get_shard_mut(key).remove(key)
     }
 
+    /// Iterates over the entries in an unspecified order.
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.shards.iter().flat_map(|shard| shard.iter())
+    }
+
     /// Returns the entries in order of key.
     pub fn list_entries(&self) -> Vec<(&K, &V)> {
-        let mut entries = Vec::from_iter(self.shards.iter().flat_map(|shard| shard.iter()));
+        let mut entries = Vec::from_iter(self.iterate_entries());
         entries.sort_by_cached_key(|&(&key, _)| key);
         entries
     }

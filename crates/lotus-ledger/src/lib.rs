@@ -68,7 +68,8 @@ pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wil
 pub use quotes::QuoteCommand;
 pub use renames::ChainState;
 pub use risk::{
-    CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, PermissionTable,
+    CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, LimitCheck,
+    PermissionTable,
 };
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
@@ -689,14 +690,13 @@ impl Ledger {
                     {
                         self.quote_triggers.push(maker);
                     }
-                    if let ReportKind::Executed { price, quantity, .. } = kind
-                        && self.rules_version < 4
-                    {
-                        self.protection.risk.record_trade(
-                            self.sessions.get_firm(session),
-                            price,
-                            quantity,
-                        );
+                    if let ReportKind::Executed { price, quantity, .. } = kind {
+                        let firm = self.sessions.get_firm(session);
+                        match self.rules_version {
+                            ..4 => self.protection.risk.record_trade(firm, price, quantity),
+                            4 => {}
+                            _ => self.risk_controls.record_trade((session, firm), price, quantity),
+                        }
                     }
                     self.sessions.send_report(session, timestamp, symbol, kind, sink);
                 },

@@ -229,7 +229,7 @@ impl MarketController {
         // No order is accepted while the day ends, so only cancels wait behind a larger batch.
         let window = if day.is_ending() { partition.options.commit_window as usize } else { 0 };
         let max_cost = BATCH_COST.max(2 * window);
-        if batch.is_empty() && !(must_not_trade && has_auction(day)) {
+        if batch.is_empty() && !(must_not_trade && has_auction(day)) && !awaits_credit(ledger) {
             batch = self.plan_steps(day, count_orders, log_time, max_cost);
         }
         if batch.is_empty() && !must_not_trade {
@@ -297,6 +297,7 @@ impl MarketController {
             DayStep::Wait(cause) => cause,
             DayStep::Postpone => WaitCause::Recalled,
             _ if may_uncross_late => WaitCause::ClocksDisagree,
+            _ if awaits_credit(ledger) => WaitCause::CreditUnknown,
             _ => {
                 self.wait = None;
                 return false;
@@ -306,7 +307,7 @@ impl MarketController {
             self.wait = Some((cause, now));
             tracing::warn!(partition = %partition.id, "the schedule waits, because {cause}");
         }
-        step != DayStep::Postpone && !days.ignores_clocks()
+        step != DayStep::Postpone && cause != WaitCause::CreditUnknown && !days.ignores_clocks()
     }
 
     /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
@@ -387,6 +388,13 @@ impl MarketController {
                 .for_each(|&command| sequencer.append_command(&Command::Market(command)));
         });
     }
+}
+
+/// Returns whether the next step of an instrument could trade an order that lacks credit.
+fn awaits_credit(ledger: &Ledger) -> bool {
+    let day = &ledger.trading_day;
+    (day.get_market_phase() != TradingPhase::Closed || has_auction(day))
+        && ledger.has_unverified_orders()
 }
 
 fn has_auction(day: &TradingDay) -> bool {

@@ -16,7 +16,10 @@ use lotus_ledger::{
     ApplyError, AttachError, AttachReply, CheckpointReply, GatewayState, Ledger, Login, OutputSink,
     ReportClaim, RequestCommand, RoutedReport, SliceEnd,
 };
-use lotus_types::{AppliedRequest, FeedMessage, GatewayId, SessionId, charge_reductions};
+use lotus_types::{
+    AppliedRequest, CreditEvent, FeedMessage, GatewayId, ProtectionEvent, SessionId,
+    charge_reductions,
+};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -91,6 +94,9 @@ impl PartitionState {
             let _ = partition
                 .credit_allocator
                 .call(|it, context| it.record_shortage(scope, exposure, context));
+        }
+        if std::mem::take(&mut self.meter.has_limit_change) {
+            partition.credit_allocator.wake();
         }
         let age_ns = partition.get_wall_time().0.saturating_sub(self.ledger.get_log_time().0);
         let (age, now) = (Duration::from_nanos(age_ns), partition.system.get_time());
@@ -169,7 +175,10 @@ impl PartitionState {
         messages.clear();
         partition.feed_queue.message_buffer.set(messages);
         partition.group.set_applied_index(ledger.applied_index);
-        if !self.meter.charges.is_empty() || !self.meter.credit_shortages.is_empty() {
+        if !self.meter.charges.is_empty()
+            || !self.meter.credit_shortages.is_empty()
+            || self.meter.has_limit_change
+        {
             self.charge_firms(partition);
         }
         Ok(progress)
@@ -261,6 +270,11 @@ impl OutputSink for LiveSink<'_> {
 
     fn handle_credit_shortage(&mut self, scope: lotus_types::RiskScope, exposure: u128) {
         self.meter.credit_shortages.extend(self.streams.is_some().then_some((scope, exposure)));
+    }
+
+    fn handle_protection(&mut self, _: lotus_types::Timestamp, event: ProtectionEvent) {
+        self.meter.has_limit_change |=
+            matches!(event, ProtectionEvent::Credit(CreditEvent::PreviousLimit(..)));
     }
 
     fn handle_credit_refusal(&mut self, gateway: GatewayId, command: &RequestCommand) {

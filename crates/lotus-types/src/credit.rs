@@ -8,14 +8,19 @@ use serde::{Deserialize, Serialize};
 pub const TOTAL_CREDIT_SHARE: u128 = 1_000_000_000_000_000_000;
 
 /// A credit limit in price units.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CreditLimit(u128);
 
 impl CreditLimit {
+    /// The highest `max_traded_notional` that a command may set: a [`RiskState`] can state no more.
+    pub const MAX_NEW_NOTIONAL: u64 = u64::MAX / Price::SCALE;
     /// A higher limit, in currency units, has the same effect. Its product with a share fits 128 bits.
     const MAX_NOTIONAL: u64 = 10_000_000_000_000_000;
     /// Undoes the rounding of the kept shares. Over all partitions it adds less than one price unit.
     const ROUNDING_TOLERANCE: u128 = TOTAL_CREDIT_SHARE / (2 * crate::MAX_PARTITION_COUNT as u128);
+
+    /// The highest limit. In a comparison it stands for none.
+    pub const MAX: Self = Self(Self::MAX_NOTIONAL as u128 * Price::SCALE as u128);
 
     /// Converts a `max_traded_notional`, unless that is 0.
     pub fn from_notional(notional: u64) -> Option<Self> {
@@ -31,6 +36,15 @@ impl CreditLimit {
     /// Returns the exposure that `share` allows.
     pub fn compute_grant(self, share: u128) -> u128 {
         (self.0 * share.min(TOTAL_CREDIT_SHARE) + Self::ROUNDING_TOLERANCE) / TOTAL_CREDIT_SHARE
+    }
+
+    /// Returns the exposure that `share` allows while the other partitions may have used their shares
+    /// of a higher `previous_limit`.
+    pub fn compute_interim_grant(self, share: u128, previous_limit: Self) -> u128 {
+        match previous_limit {
+            Self::MAX => 0,
+            _ => self.0.saturating_sub(previous_limit.0 - previous_limit.compute_grant(share)),
+        }
     }
 
     /// Returns the share that covers `exposure`, or all if none does.
@@ -57,6 +71,9 @@ pub enum CreditEvent {
     Transferred(RiskScope, PartitionId, CreditTransfers),
     /// Whether the totals include all transfers of earlier generations. Until then no credit is unused.
     Synchronized(bool),
+    /// The higher limit that other partitions may still use for a scope, or else for the firms with
+    /// the default limits. It is `None` once all keep the current one.
+    PreviousLimit(Option<RiskScope>, Option<CreditLimit>),
 }
 
 /// The switches, limits and exposure of a firm or a risk group, in one partition.
@@ -72,7 +89,7 @@ pub struct RiskState {
     pub is_engaged_by_group: bool,
     /// The lowest of the operator's, the firm's and the group's limits.
     pub limits: RiskLimits,
-    /// The value of today's trades in this partition, since the firm first had a credit limit.
+    /// The value of today's trades in this partition, once the firm has had a credit limit.
     pub traded_value: Price,
     /// The value of the live orders in this partition, once the firm has had a credit limit.
     pub open_value: Price,

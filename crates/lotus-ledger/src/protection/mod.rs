@@ -163,16 +163,19 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         match command {
             ProtectionCommand::SetDefaultLimits(limits) => {
-                self.set_default_limits(limits, step);
-                self.start_tracking(None, step)?
+                self.change_limits(None, step, |ledger, step| {
+                    ledger.set_default_limits(limits, step)
+                })?
             }
             ProtectionCommand::SetFirmLimits(firm, limits) => {
-                self.set_firm_limits(firm, limits, step);
-                self.start_tracking(Some(RiskScope::from_firm(firm)), step)?
+                self.change_limits(Some(RiskScope::from_firm(firm)), step, |ledger, step| {
+                    ledger.set_firm_limits(firm, limits, step)
+                })?
             }
             ProtectionCommand::OverrideLimits(firm, overrides) => {
-                self.override_limits(firm, overrides.as_deref().copied(), step);
-                self.start_tracking(Some(RiskScope::from_firm(firm)), step)?
+                self.change_limits(Some(RiskScope::from_firm(firm)), step, |ledger, step| {
+                    ledger.override_limits(firm, overrides.as_deref().copied(), step)
+                })?
             }
             ProtectionCommand::SetInitialPrice(symbol, price) => {
                 self.set_initial_price(symbol, price, step)?;
@@ -412,12 +415,14 @@ impl Ledger {
                 self.finish_kill_switch(scope, is_engaged, requester, step)?;
             }
             ProtectionAction::SetLimit { .. } | ProtectionAction::RiskStatus { .. } => {
-                step.sink.handle_request(&applied);
                 if let ProtectionAction::SetLimit { kind, value, .. } = protection {
-                    self.risk_controls
-                        .update_controls(scope, |it| it.limits.set_limit(kind, value));
-                    self.start_tracking(Some(scope), step)?;
+                    self.change_limits(Some(scope), step, |ledger, _| {
+                        ledger
+                            .risk_controls
+                            .update_controls(scope, |it| it.limits.set_limit(kind, value))
+                    })?;
                 }
+                step.sink.handle_request(&applied);
                 let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
                 self.send_report(session, symbol, kind, step);
             }

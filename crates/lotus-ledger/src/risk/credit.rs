@@ -3,16 +3,15 @@
 //! Each partition starts with an equal share of every limit. A donor commits a higher total of what it
 //! has given to a peer, and only then does that peer log the same total as received. So the shares never
 //! sum to more than the whole, and a lost or repeated message changes nothing.
-//!
-//! A new generation may have forgotten a gift. It uses no further credit until it has merged the totals
-//! of every peer, each of which first logs that generation and ignores earlier ones from then on.
 
 use super::exposure::{OrderKey, TrackedOrder};
+use super::lower_limits::{LimitCheck, LowerLimits};
 use crate::copy_on_write::{Shared, SharedMap};
+use crate::versioned::AddedIn;
 use crate::{Books, FirmRisk, Ledger, OutputSink, Step};
 use lotus_types::{
-    CreditEvent, CreditLimit, CreditTransfers, FirmId, PartitionId, Price, ProtectionEvent,
-    RiskScope, charge_reductions,
+    CreditEvent, CreditTransfers, FirmId, PartitionId, Price, ProtectionEvent, RiskScope,
+    charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,8 +33,17 @@ pub enum CreditCommand {
     },
     /// Adopts what a peer has committed.
     Merge(Box<CreditUpdate>),
-    /// The totals of every peer are merged.
+    /// Before rules version 5: the totals of every peer are merged.
     CompleteSynchronization,
+    /// Every peer has merged the totals of its own peers too.
+    FinishSynchronization {
+        /// It has no effect in another generation.
+        generation: u64,
+        /// The scopes whose share is negative in a peer.
+        overdrawn_scopes: Box<[RiskScope]>,
+    },
+    /// Every peer keeps a lower limit, except for these scopes.
+    ConfirmLimit(Box<(LimitCheck, Vec<RiskScope>)>),
 }
 
 /// A part of one partition's committed state, for one peer.
@@ -107,9 +115,20 @@ pub struct CreditTable {
     pub(super) tracked_firms: BTreeSet<FirmId>,
     pub(super) accounts: Shared<BTreeMap<RiskScope, CreditAccount>>,
     pub(super) orders: SharedMap<OrderKey, TrackedOrder>,
-    initial_share: Option<u64>,
-    needs_synchronization: bool,
+    pub(super) initial_share: Option<u64>,
+    pub(super) needs_synchronization: bool,
     peer_generations: BTreeMap<PartitionId, u64>,
+    /// The value of today's trades of the firms that are not tracked, by their sessions' scopes.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) untracked_trades: Shared<BTreeMap<RiskScope, u128>>,
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) lower_limits: LowerLimits,
+    /// The scopes of the forgotten gifts that the current synchronization has found.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) reduced_scopes: BTreeSet<RiskScope>,
     /// The value of one unit of the order that is being applied.
     #[serde(skip)]
     pub(super) pending_price: Option<Price>,
@@ -164,11 +183,11 @@ impl CreditTable {
         i128::from(self.initial_share.unwrap_or(0)) + net_share
     }
 
-    /// Returns the exposure up to which the partition accepts orders.
-    pub(super) fn get_grant(&self, scope: RiskScope, limit: CreditLimit) -> u128 {
+    /// Returns the share that orders may use.
+    pub(super) fn get_usable_share(&self, scope: RiskScope) -> u128 {
         match self.needs_synchronization {
             true => 0,
-            false => limit.compute_grant(self.get_share(scope).try_into().unwrap_or(0)),
+            false => self.get_share(scope).try_into().unwrap_or(0),
         }
     }
 
@@ -198,7 +217,7 @@ impl CreditTable {
     }
 }
 
-fn emit_event(event: CreditEvent, step: &mut Step<'_, impl Books, impl OutputSink>) {
+pub(super) fn emit_event(event: CreditEvent, step: &mut Step<'_, impl Books, impl OutputSink>) {
     step.sink.handle_protection(step.timestamp, ProtectionEvent::Credit(event));
 }
 
@@ -220,7 +239,8 @@ impl Ledger {
         let (credit, limit) = (self.get_credit(), self.find_credit_limit(scope)?);
         let (share, used_share) = (credit.get_share(scope), limit.compute_share(exposure) as i128);
         // A grant is rounded up, so it can cover an exposure whose share is slightly higher.
-        let is_covered = share >= 0 && exposure <= credit.get_grant(scope, limit);
+        let is_covered =
+            share >= 0 && exposure <= limit.compute_grant(credit.get_usable_share(scope));
         Some(if is_covered { (share - used_share).max(0) } else { share - used_share })
     }
 
@@ -271,6 +291,14 @@ impl Ledger {
                 && update.entries.iter().any(|entry| self.merge_entry(update, entry).is_some())
     }
 
+    /// Returns whether [`CreditCommand::Merge`] would change a share.
+    pub fn lacks_transfers_of(&self, update: &CreditUpdate) -> bool {
+        update.entries.iter().any(|entry| {
+            let old = self.get_credit().get_peer_account(entry.scope, update.sender);
+            self.merge_entry(update, entry).is_some_and(|new| new.transfers != old.transfers)
+        })
+    }
+
     #[cold]
     pub(crate) fn apply_credit_command(
         &mut self,
@@ -294,9 +322,12 @@ impl Ledger {
                 }
             }
             CreditCommand::Merge(ref update) => self.merge_credit(update, step),
-            CreditCommand::CompleteSynchronization => {
-                self.risk_controls.credit.needs_synchronization = false;
-                emit_event(CreditEvent::Synchronized(true), step);
+            CreditCommand::CompleteSynchronization => self.resume_credit(step),
+            CreditCommand::FinishSynchronization { generation, ref overdrawn_scopes } => {
+                self.finish_synchronization(generation, overdrawn_scopes, step)
+            }
+            CreditCommand::ConfirmLimit(ref answer) => {
+                self.confirm_limit(answer.0, &answer.1, step)
             }
         }
     }
@@ -321,26 +352,22 @@ impl Ledger {
         charge_reductions(2 * update.entries.len());
         for entry in &update.entries {
             if let Some(account) = self.merge_entry(update, entry) {
-                self.risk_controls.credit.set_peer_account(
-                    (entry.scope, update.sender),
-                    account,
-                    step,
-                );
+                let credit = &mut self.risk_controls.credit;
+                let old = credit.get_peer_account(entry.scope, update.sender).transfers;
+                if self.rules_version >= 5
+                    && credit.needs_synchronization
+                    && account.transfers.given_share > old.given_share
+                {
+                    credit.reduced_scopes.insert(entry.scope);
+                }
+                credit.set_peer_account((entry.scope, update.sender), account, step);
             }
-        }
-    }
-
-    /// Must accompany the start of a generation.
-    pub(crate) fn suspend_credit(&mut self, step: &mut Step<'_, impl Books, impl OutputSink>) {
-        // No peer can have had a transfer before rules version 4.
-        if self.rules_version >= 4 {
-            self.risk_controls.credit.needs_synchronization = true;
-            emit_event(CreditEvent::Synchronized(false), step);
         }
     }
 
     /// Starts a trading day. The live orders and the shares stay.
     pub(crate) fn reset_traded_values(&mut self) {
+        self.risk_controls.credit.untracked_trades = Default::default();
         let accounts = &mut self.risk_controls.credit.accounts;
         charge_reductions(accounts.len());
         for account in accounts.values_mut() {

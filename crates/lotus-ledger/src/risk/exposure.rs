@@ -1,9 +1,10 @@
 //! The exposure of firms and risk groups: today's trades plus the value of their live orders.
 //!
 //! A firm is tracked from its first credit limit on, for good, so that removing and restoring a limit
-//! neither forgets trades nor repeats the scan of the books.
+//! neither forgets trades nor repeats the scan of the books. From rules version 5, the trades of the
+//! other firms are summed too, for a first limit later in the day.
 
-use super::CreditTable;
+use super::{CreditTable, RiskControls};
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::BookRef;
 use lotus_types::{
@@ -136,6 +137,23 @@ impl CreditTable {
     }
 }
 
+impl RiskControls {
+    /// Counts one side of a trade, unless [`Ledger::track_exposure`] does.
+    #[inline]
+    pub(crate) fn record_trade(
+        &mut self,
+        (session, firm): (SessionId, FirmId),
+        price: Price,
+        quantity: Quantity,
+    ) {
+        if !self.credit.is_tracked(firm) {
+            let scope = self.get_scope(session, firm);
+            *self.credit.untracked_trades.entry(scope).or_default() +=
+                compute_value(price, quantity);
+        }
+    }
+}
+
 impl Ledger {
     /// Applies `events` to the exposures.
     #[inline(never)]
@@ -258,6 +276,15 @@ impl Ledger {
         for (firm, value) in self.protection.risk.take_traded_notionals() {
             let scope = RiskScope { firm, risk_group: RiskGroupId::NONE };
             controls.credit.accounts.entry(scope).or_default().traded_value += value;
+        }
+        let CreditTable { untracked_trades, accounts, .. } = &mut controls.credit;
+        charge_reductions(untracked_trades.len() / 4);
+        let is_new =
+            |scope: &RiskScope, _: &mut u128| tracks_all_firms || new_firms.contains(&scope.firm);
+        for (scope, value) in untracked_trades.extract_if(.., is_new) {
+            for scope in scope.iterate_enclosing() {
+                accounts.entry(scope).or_default().traded_value += value;
+            }
         }
         controls.credit.tracked_firms.extend(new_firms);
         (controls.credit.tracks_all_firms, controls.is_active) = (tracks_all_firms, true);

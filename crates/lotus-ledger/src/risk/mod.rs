@@ -5,12 +5,16 @@
 
 mod credit;
 mod exposure;
+mod lower_limits;
 mod permissions;
 mod revaluation;
+mod synchronization;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
+pub use lower_limits::LimitCheck;
 pub use permissions::PermissionTable;
 pub(crate) use revaluation::AuctionRevaluation;
+pub(crate) use synchronization::UncoveredOrders;
 
 use crate::copy_on_write::Shared;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
@@ -127,7 +131,7 @@ impl Ledger {
         let operator_limits = self.protection.risk.get_limits(scope.firm);
         let credit = &self.risk_controls.credit;
         let account = credit.find_account(scope);
-        let grant = self.find_credit_limit(scope).map_or(0, |limit| credit.get_grant(scope, limit));
+        let grant = self.find_credit_limit(scope).map_or(0, |limit| self.get_grant(scope, limit));
         let convert_value = |value: u128| Price(value.try_into().unwrap_or(u64::MAX));
         RiskState {
             risk_group: scope.risk_group,
@@ -260,7 +264,7 @@ impl Ledger {
             let Some(limit) = self.find_credit_limit(scope) else { continue };
             let account = credit.find_account(scope);
             let exposure = account.map_or(0, CreditAccount::get_exposure) + order.added_value;
-            if exposure > credit.get_grant(scope, limit) {
+            if exposure > self.get_grant(scope, limit) {
                 // Trades only grow during a day, so no transfer can cover this order.
                 if exposure + account.map_or(0, CreditAccount::sum_peer_trades) > limit.get_value()
                 {

@@ -54,7 +54,7 @@ impl Ledger {
             let exposure = credit.find_account(scope).map_or(0, CreditAccount::get_exposure);
             let exposure = exposure + added_values.get(&scope).unwrap_or(&0) + value;
             (self.find_credit_limit(scope))
-                .is_some_and(|limit| exposure > credit.get_grant(scope, limit))
+                .is_some_and(|limit| exposure > self.get_grant(scope, limit))
         })
     }
 

@@ -24,6 +24,7 @@ fn create_market_of_version(version: u16, rules: TradingRules, limits: RiskLimit
         Command::Protection(ProtectionCommand::SetDefaultLimits(limits)),
     ];
     apply_commands(&mut replay, commands);
+    confirm_limits(&mut replay);
     replay
 }
 
@@ -135,6 +136,7 @@ fn values_a_purchase_for_own_limits_and_credit_only_at_prices_that_it_reaches() 
             let limit =
                 ProtectionAction::SetLimit { risk_group: RiskGroupId::NONE, kind, value: 6000 };
             send_action(&mut replay, 10, Action::Protection(limit));
+            confirm_limits(&mut replay);
 
             let purchase = create_purchase(20, ImmediateOrCancel, CancelResting, 0);
             let reports = send_action(&mut replay, 10, purchase);

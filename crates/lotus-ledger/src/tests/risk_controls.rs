@@ -293,3 +293,69 @@ fn bounds_the_groups_with_limits_and_the_stopped_groups_separately_from_rules_ve
         assert_eq!(counts, expected, "rules version {rules_version}");
     }
 }
+
+fn set_default_limit(replay: &mut Replay, max_traded_notional: u64) {
+    let limits = RiskLimits { max_traded_notional, ..RiskLimits::default() };
+    apply_commands(replay, [Command::Protection(ProtectionCommand::SetDefaultLimits(limits))]);
+}
+
+fn get_grant(replay: &Replay, firm: u32) -> u64 {
+    replay.ledger.get_risk_state(RiskScope::from_firm(FirmId(firm))).granted_value.0 / Price::SCALE
+}
+
+#[test]
+fn restricts_a_lower_default_limit_until_the_peers_keep_it_for_that_firm() {
+    let replay = &mut create_market();
+    apply_commands(replay, [Command::SetRules(5)]);
+    set_default_limit(replay, 1000);
+    assert_eq!(get_grant(replay, 1), 0);
+    confirm_limits(replay);
+    set_default_limit(replay, 600);
+    let check = replay.ledger.iterate_limit_checks().next().unwrap();
+    let confirm = |replay: &mut Replay, check| {
+        let command = CreditCommand::ConfirmLimit((check, vec![FIRM]).into());
+        apply_commands(replay, [Command::Credit(command)]);
+        [1, 2].map(|firm| get_grant(replay, firm))
+    };
+
+    // The peer may use the higher limit after its answer.
+    [900, 600].into_iter().for_each(|limit| set_default_limit(replay, limit));
+    assert_eq!(confirm(replay, check), [100, 100]);
+
+    let check = replay.ledger.iterate_limit_checks().next().unwrap();
+    assert_eq!(confirm(replay, check), [100, 300]);
+    confirm_limits(replay);
+    assert_eq!(get_grant(replay, 1), 300);
+}
+
+#[test]
+fn counts_the_trades_before_a_first_limit_for_the_group_and_its_firm_from_rules_version_5() {
+    for (version, expected) in [(4, [0, 0]), (5, [50, 30])] {
+        let replay = &mut create_market();
+        apply_commands(replay, [Command::SetRules(version)]);
+        send_action(replay, 20, create_order(1, Side::Sell, 10, 5));
+        send_action(replay, 11, create_order(1, Side::Buy, 10, 3));
+        send_action(replay, 10, create_order(1, Side::Buy, 10, 2));
+
+        set_credit_limit(replay, GROUP, 200);
+
+        assert_eq!([RiskGroupId::NONE, GROUP].map(|it| get_exposure(replay, it)[0]), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "reductions precede the next command")]
+fn known_issue_first_credit_limit_stalls_partitions() {
+    let replay = &mut create_market();
+    let orders = (0..20_000).map(|id| create_request(10, 0, create_order(id, Side::Buy, 1, 1)));
+    apply_commands(replay, [Command::SetRules(5)].into_iter().chain(orders));
+    let initial_count = get_reduction_count();
+    let limits = RiskLimits { max_traded_notional: 1_000_000, ..RiskLimits::default() };
+    let command = Command::Protection(ProtectionCommand::SetDefaultLimits(limits));
+    let (index, data) = create_entry(replay, [command]);
+
+    replay.ledger.apply_entry(index, &data, &mut replay.books, &mut ()).unwrap();
+
+    let count = get_reduction_count() - initial_count;
+    assert!(count <= 3000, "{count} reductions precede the next command");
+}

@@ -55,6 +55,14 @@ pub fn create_quote(order_id: u64, side: Side, price: u64) -> Action {
 }
 
 /// `None` selects every instrument.
+/// Applies the peers' confirmations of all first and lower credit limits.
+pub fn confirm_limits(replay: &mut Replay) {
+    let checks = Vec::from_iter(replay.ledger.iterate_limit_checks());
+    let create_command =
+        |check| Command::Credit(crate::CreditCommand::ConfirmLimit((check, Vec::new()).into()));
+    apply_commands(replay, checks.into_iter().map(create_command));
+}
+
 pub fn create_mass_cancel(
     session: u32,
     scope: CancelScope,

@@ -17,6 +17,8 @@ pub(crate) struct Meter {
     pub charges: Vec<Charge>,
     /// The exposures for which this leader has refused orders in that slice.
     pub credit_shortages: Vec<(lotus_types::RiskScope, u128)>,
+    /// Whether that slice has lowered a credit limit, or otherwise changed a previous one.
+    pub has_limit_change: bool,
 }
 
 impl Meter {

@@ -3,10 +3,13 @@
 //! The ledgers alone keep the limits. This process only decides who asks and who gives how much, so its
 //! state may be lost, and a message may be lost, late or repeated. It sends only applied state.
 
+mod limit_checks;
 mod need;
 mod requests;
+mod synchronization;
 
 use crate::Partition;
+use limit_checks::CheckState;
 use lotus_frames::{CreditBody, CreditMessage, FrameHeader, send_frame};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, CreditCommand, CreditUpdate, Ledger};
@@ -20,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
+use synchronization::Synchronization;
 
 /// How soon a replica notices that it serves, or that a firm has a credit limit.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,8 +67,9 @@ struct TermState {
     silent_peers: BTreeSet<PartitionId>,
     /// The gifts that are proposed: the total before each, and when it is abandoned.
     pending_gifts: BTreeMap<(RiskScope, PartitionId), (u128, Time)>,
-    /// For each peer whose totals are not all merged, the last scope that is.
-    synchronization_cursors: Option<BTreeMap<PartitionId, Option<RiskScope>>>,
+    synchronization: Option<Synchronization>,
+    limit_checks: BTreeMap<Option<RiskScope>, CheckState>,
+    next_check_time: Time,
     scan_cursor: Option<RiskScope>,
     next_scan_time: Time,
     sent_message_count: Cell<u64>,
@@ -167,7 +172,8 @@ impl Turn<'_> {
         if update.generation < credit.get_peer_generation(peer) {
             return;
         }
-        let is_generation_logged = update.generation == credit.get_peer_generation(peer);
+        let peer_generation = update.generation;
+        let is_generation_logged = peer_generation == credit.get_peer_generation(peer);
         let scopes = Vec::from_iter(update.entries.iter().map(|entry| entry.scope));
         self.state.silent_peers.remove(&peer);
         for entry in &update.entries {
@@ -185,10 +191,7 @@ impl Turn<'_> {
                 < credit.create_entry(entry.scope, peer).transfers.given_share
         };
         let is_behind = update.entries.iter().any(has_lost_gift);
-        let has_forgotten_gift = update.entries.iter().any(|entry| {
-            entry.transfers.received_share
-                > credit.create_entry(entry.scope, peer).transfers.given_share
-        });
+        let lacks_transfers = self.ledger.lacks_transfers_of(&update);
         let is_changed = self.ledger.is_changed_by(&update);
         if is_changed {
             self.commands.push(CreditCommand::Merge(Box::new(update)));
@@ -210,18 +213,16 @@ impl Turn<'_> {
                 self.send_message(peer, &scopes, CreditBody::Page { after_scope, generation });
             }
             // The sequencer can drop the merge, so the page is requested again until that is applied.
-            CreditBody::Page { .. } if has_forgotten_gift => {}
+            CreditBody::Page { .. } if lacks_transfers => {}
             CreditBody::Page { after_scope, generation } => {
-                if let Some(cursors) = &mut self.state.synchronization_cursors
-                    && generation == self.ledger.generations.get_current_number()
-                    && cursors.get(&peer) == Some(&after_scope)
-                {
-                    match scopes.get(PAGE_LENGTH - 1) {
-                        Some(&last_scope) => _ = cursors.insert(peer, Some(last_scope)),
-                        None => _ = cursors.remove(&peer),
-                    }
-                }
+                self.handle_page(peer, (after_scope, generation), &scopes)
             }
+            CreditBody::OverdraftRequest => self.send_overdrafts(peer, peer_generation),
+            CreditBody::Overdrafts { generation } => {
+                self.handle_overdrafts(peer, generation, &scopes)
+            }
+            CreditBody::LimitCheck(check) => self.answer_limit_check(peer, check),
+            CreditBody::LimitConfirmation(check) => self.handle_confirmation(peer, check, &scopes),
             CreditBody::Totals | CreditBody::Reminder | CreditBody::PageRequest { .. } => {}
         }
     }
@@ -238,8 +239,8 @@ impl Turn<'_> {
             }
         }
         self.advance_rounds();
-        if credit.is_in_use() && self.now >= self.state.next_scan_time {
-            self.state.next_scan_time = self.now + SCAN_INTERVAL;
+        self.send_limit_checks();
+        if credit.is_in_use() && self.try_start_scan() {
             match credit.needs_synchronization() {
                 true => self.synchronize_totals(),
                 false => self.scan_accounts(),
@@ -247,17 +248,13 @@ impl Turn<'_> {
         }
     }
 
-    fn synchronize_totals(&mut self) {
-        let peers = self.iterate_peers();
-        let cursors = &mut self.state.synchronization_cursors;
-        let cursors =
-            cursors.get_or_insert_with(|| peers.map(|peer| (peer, None)).collect()).clone();
-        if cursors.is_empty() {
-            self.commands.push(CreditCommand::CompleteSynchronization);
+    /// Returns whether the next step of the scan or of a synchronization is due, and schedules another.
+    fn try_start_scan(&mut self) -> bool {
+        let is_due = self.now >= self.state.next_scan_time;
+        if is_due {
+            self.state.next_scan_time = self.now + SCAN_INTERVAL;
         }
-        for (peer, after_scope) in cursors {
-            self.send_message(peer, &[], CreditBody::PageRequest { after_scope });
-        }
+        is_due
     }
 
     /// Repeats unconfirmed gifts, and asks for credit before an order lacks it. A step ends after

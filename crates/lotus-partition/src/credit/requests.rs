@@ -41,7 +41,11 @@ impl Turn<'_> {
     /// Returns how much of the unused share of `scope` a `peer` that lacks `missing_share` may have.
     fn release_share(&mut self, scope: RiskScope, peer: PartitionId, missing_share: u64) -> i128 {
         let unused_share = self.ledger.find_unused_share(scope).unwrap_or(0);
-        let Some(spare_share) = self.update_need(scope) else { return unused_share };
+        // Under a lower limit, an order may be waiting for the very deficit that the peer must cover.
+        let is_confirmed = self.ledger.find_previous_limit(Some(scope)).is_none();
+        let Some(spare_share) = self.update_need(scope).filter(|_| is_confirmed) else {
+            return unused_share;
+        };
         let state = self.state.scopes.entry(scope).or_default();
         let missing_share = i128::from(missing_share);
         if spare_share < 0 {
@@ -131,11 +135,19 @@ impl Turn<'_> {
         }
         for _ in 0..PAGE_LENGTH {
             let Some((scope, exposure)) = self.shortages.pop_first() else { break };
+            self.repeat_limit_checks(scope);
             let need = Need::new(exposure, credit.get_accepted_order_count(scope), self.now);
             self.state.scopes.entry(scope).or_default().need = Some(need);
             if let Some(share) = self.update_need(scope).filter(|&share| share < 0) {
                 self.request_credit(scope, share);
             }
+        }
+    }
+
+    /// Makes the scan ask again for the deficit of `scope`.
+    pub(super) fn repeat_deficit_request(&mut self, scope: RiskScope) {
+        if let Some(refill) = self.state.scopes.get_mut(&scope).and_then(|it| it.refill.as_mut()) {
+            refill.unused_share = 0;
         }
     }
 

@@ -389,7 +389,21 @@ impl Generator {
             self.queue_command(Command::ContinueCancels(job_count));
         }
         if ledger.get_credit().needs_synchronization() && self.draw_percent(50) {
-            self.queue_command(Command::Credit(CreditCommand::CompleteSynchronization));
+            let scopes = ledger.get_credit().iterate_accounts(None).map(|(scope, _)| scope);
+            let command = match ledger.get_rules_version() {
+                ..5 => CreditCommand::CompleteSynchronization,
+                _ => CreditCommand::FinishSynchronization {
+                    generation: ledger.generations.get_current_number(),
+                    overdrawn_scopes: scopes.filter(|_| self.draw_percent(20)).collect(),
+                },
+            };
+            self.queue_command(Command::Credit(command));
+        }
+        for check in ledger.iterate_limit_checks() {
+            if self.draw_percent(50) {
+                let command = CreditCommand::ConfirmLimit((check, Vec::new()).into());
+                self.queue_command(Command::Credit(command));
+            }
         }
         self.queued_commands.len() > previous_count
     }

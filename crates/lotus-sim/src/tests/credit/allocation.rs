@@ -3,7 +3,6 @@
 
 use super::*;
 use crate::random::SECOND;
-use lotus_ledger::{Command, GenerationStart};
 use lotus_types::{QuoteEntry, RiskScope, TOTAL_CREDIT_SHARE, TimeInForce};
 
 /// The quantity that is worth one currency unit at the price of `create_order`.
@@ -67,8 +66,19 @@ pub(super) fn check_quiescence(simulation: &mut Simulation) -> Verdict {
     Ok(())
 }
 
+/// Waits until the partitions of a new venue have confirmed the default limit to each other.
+pub(super) fn wait_for_limits(simulation: &mut Simulation) -> Verdict {
+    simulation.wait_until(100 * MILLISECOND, |simulation| {
+        let counts = read_ledgers(simulation, |ledger| ledger.iterate_limit_checks().count());
+        (counts == [0; 3]).then_some(()).ok_or(format!("{counts:?} limits are unconfirmed"))
+    })
+}
+
 pub(super) fn run_case(script: impl FnOnce(&mut Simulation) -> Verdict) {
-    let violations = find_violations(0, adjust_plan, |simulation, _| script(simulation));
+    let violations = find_violations(0, adjust_plan, |simulation, _| {
+        wait_for_limits(simulation)?;
+        script(simulation)
+    });
     assert_eq!(violations, Vec::<String>::new());
 }
 
@@ -76,7 +86,7 @@ pub(super) fn run_case(script: impl FnOnce(&mut Simulation) -> Verdict) {
 fn sends_nothing_while_every_partition_is_low_on_credit() {
     run_case(|simulation| {
         for partition_index in 0..3 {
-            assert!(try_bid(simulation, (partition_index, 9), 1)?.is_some());
+            assert!(try_bid(simulation, (partition_index, 9), 3)?.is_some());
         }
         check_quiescence(simulation)
     });
@@ -163,6 +173,7 @@ fn collects_the_credit_of_all_sides_of_a_mass_quote_at_once() {
         plan.instruments.extend(list_symbols().map(|symbol| Instrument { symbol, ..instrument }));
     };
     let violations = find_violations(0, add_instruments, |simulation, _| {
+        wait_for_limits(simulation)?;
         let entries = Vec::from_iter(list_symbols().map(|symbol| QuoteEntry {
             symbol,
             bid_price: Price(50),
@@ -210,44 +221,4 @@ fn makes_all_unused_credit_available_after_random_orders() {
         });
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
-}
-
-#[test]
-fn synchronizes_each_generation_of_one_term() {
-    // With other replicas, the leader would hand over while it rebuilds its state.
-    let use_single_replicas = |plan: &mut Plan| {
-        adjust_plan(plan);
-        plan.replica_counts = [1; 2];
-    };
-    let result = crate::runner::run_simulation(0, use_single_replicas, |simulation, _| {
-        simulation.wait_until_healthy()?;
-        let mut terms = Vec::new();
-        for (fork_count, is_peer_paused) in [(1, false), (2, true)] {
-            if is_peer_paused {
-                let nodes = Vec::from_iter(simulation.find_leader(PartitionId(1)));
-                simulation.start_fault(&Fault::Pause { nodes });
-            }
-            let (wall_time_us, id) = (fork_count << 52, Default::default());
-            let start = GenerationStart { fork_count, wall_time_us, first_index: None, id };
-            access_leader(simulation, 0, |partition| {
-                partition.propose_commands(|term, _| {
-                    terms.push(term);
-                    [Command::StartGeneration(start)]
-                })
-            });
-            // The clients report the new generation as a violation.
-            let end_time = simulation.now + SECOND;
-            while simulation.now < end_time {
-                _ = simulation.run_for(end_time - simulation.now);
-            }
-
-            let read =
-                |it: &Ledger| (it.generations.fork_count, it.get_credit().needs_synchronization());
-            let actual = access_leader(simulation, 0, |partition| partition.access_ledger(read));
-            assert_eq!(actual, Some((fork_count, is_peer_paused)));
-        }
-        assert_eq!(terms[0], terms[1]);
-        Ok(())
-    });
-    assert_eq!(result.violations, Vec::<String>::new());
 }

@@ -1,6 +1,8 @@
 //! A credit limit across three partitions, through failovers, cuts and a forced recovery.
 
 mod allocation;
+mod limit_changes;
+mod lost_gifts;
 
 use super::generations::{add_other_partitions, lose_history, set_phase};
 use super::scenarios::{

@@ -137,6 +137,7 @@ pub struct LimitArguments {
     max_open_orders: Option<u64>,
     /// Value of today's trades plus the live orders, in all partitions together, in currency units
     #[arg(long, value_name = "VALUE")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=lotus_types::CreditLimit::MAX_NEW_NOTIONAL))]
     max_traded_notional: Option<u64>,
     /// Orders, replaces and status requests per second of one session
     #[arg(long, value_name = "RATE")]

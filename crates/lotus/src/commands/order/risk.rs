@@ -46,6 +46,7 @@ pub struct LimitArguments {
     max_open_orders: Option<u64>,
     /// Highest value of today's trades plus the live orders, in currency units; 0 removes the limit
     #[arg(long, value_name = "VALUE")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=lotus_types::CreditLimit::MAX_NEW_NOTIONAL))]
     max_traded_notional: Option<u64>,
 }
 

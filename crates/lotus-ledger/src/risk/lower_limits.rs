@@ -1,0 +1,169 @@
+//! A first or lower credit limit, until every peer keeps it (`journal/bugs/lowered_credit_limit_is_exceeded.md`).
+//!
+//! A peer *keeps* a limit if its own is no higher and its share covers its exposure. That lasts until
+//! the next change of the limit. Before that, it may have used all of its share of the previous limit,
+//! so from rules version 5 this partition grants only what that would leave.
+
+use super::credit::emit_event;
+use crate::{ApplyError, Books, Ledger, OutputSink, Step};
+use lotus_types::{
+    CreditEvent, CreditLimit, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE, charge_reductions,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The question whether a peer keeps a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitCheck {
+    /// `None` for the default limit of all firms.
+    pub scope: Option<RiskScope>,
+    /// The asking partition's limit.
+    pub limit: CreditLimit,
+    /// Distinguishes the changes of that partition, because an answer does not outlast the next one.
+    change_number: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LowerLimits {
+    change_count: u64,
+    /// By [`LimitCheck::scope`]: the highest limit since every peer has kept one, and the last change.
+    previous_limits: BTreeMap<Option<RiskScope>, (CreditLimit, u64)>,
+}
+
+impl Ledger {
+    /// Returns the limit of a [`LimitCheck::scope`].
+    fn get_checked_limit(&self, scope: Option<RiskScope>) -> CreditLimit {
+        let limit = match scope {
+            Some(scope) => self.find_credit_limit(scope),
+            None => {
+                CreditLimit::from_notional(self.protection.risk.default_limits.max_traded_notional)
+            }
+        };
+        limit.unwrap_or(CreditLimit::MAX)
+    }
+
+    fn has_default_limits(&self, scope: RiskScope) -> bool {
+        let firm = self.protection.risk.get_firms().get(&scope.firm);
+        scope.risk_group == RiskGroupId::NONE && firm.is_none_or(|risk| risk.limits.is_none())
+    }
+
+    /// Returns the highest limit that a peer may still use for `scope`, unless all keep the current one.
+    pub fn find_previous_limit(&self, scope: Option<RiskScope>) -> Option<CreditLimit> {
+        let limits = &self.get_credit().lower_limits.previous_limits;
+        let find_limit = |scope| limits.get(&scope).map(|&(limit, _)| limit);
+        let default_limit = find_limit(None).zip(scope).filter(|it| self.has_default_limits(it.1));
+        let default_limit = default_limit.map(|(limit, scope)| {
+            let own_notional = self.risk_controls.get_controls(scope).limits.max_traded_notional;
+            CreditLimit::from_notional(own_notional).map_or(limit, |own| own.min(limit))
+        });
+        find_limit(scope).max(default_limit)
+    }
+
+    /// Returns the exposure up to which the partition accepts orders under `limit`.
+    pub(super) fn get_grant(&self, scope: RiskScope, limit: CreditLimit) -> u128 {
+        let share = self.get_credit().get_usable_share(scope);
+        let grant = limit.compute_grant(share);
+        match self.find_previous_limit(Some(scope)).filter(|&previous| previous > limit) {
+            Some(previous) => grant.min(limit.compute_interim_grant(share, previous)),
+            None => grant,
+        }
+    }
+
+    /// Returns whether the exposure of `scope` exceeds the partition's share of its limit.
+    pub fn has_deficit(&self, scope: RiskScope) -> bool {
+        self.find_unused_share(scope).is_some_and(|share| share < 0)
+    }
+
+    /// Runs `change`, which may change the limits of `scope`, or else the default ones.
+    #[cold]
+    pub(crate) fn change_limits<B: Books, S: OutputSink>(
+        &mut self,
+        scope: Option<RiskScope>,
+        step: &mut Step<'_, B, S>,
+        change: impl FnOnce(&mut Self, &mut Step<'_, B, S>),
+    ) -> Result<(), ApplyError> {
+        // A firm with limits of its own can still follow the default credit limit.
+        let firms = self.protection.risk.get_firms().iter().take_while(|_| scope.is_none());
+        let firms =
+            firms.filter(|it| it.1.limits.is_some()).map(|it| Some(RiskScope::from_firm(*it.0)));
+        let old_limits =
+            Vec::from_iter(firms.chain([scope]).map(|scope| {
+                (scope, self.get_checked_limit(scope), self.find_previous_limit(scope))
+            }));
+        charge_reductions(2 * old_limits.len());
+        change(self, step);
+        let has_peers = self.get_credit().initial_share != Some(TOTAL_CREDIT_SHARE as u64);
+        for (scope, old_limit, previous_limit) in old_limits {
+            let limit = self.get_checked_limit(scope);
+            let is_changed =
+                limit != old_limit || previous_limit != self.find_previous_limit(scope);
+            if self.rules_version >= 5 && has_peers && is_changed {
+                let highest_limit = previous_limit.max(Some(old_limit));
+                self.set_previous_limit(scope, highest_limit.filter(|&it| it > limit), step);
+            }
+        }
+        self.start_tracking(scope, step)
+    }
+
+    pub(super) fn set_previous_limit(
+        &mut self,
+        scope: Option<RiskScope>,
+        limit: Option<CreditLimit>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let LowerLimits { change_count, previous_limits } =
+            &mut self.risk_controls.credit.lower_limits;
+        *change_count += 1;
+        let old = match limit {
+            Some(limit) => previous_limits.insert(scope, (limit, *change_count)),
+            None => previous_limits.remove(&scope),
+        };
+        if limit.is_some() || old.is_some() {
+            emit_event(CreditEvent::PreviousLimit(scope, limit), step);
+        }
+    }
+
+    /// Iterates over the limits that some peer is not known to keep.
+    pub fn iterate_limit_checks(&self) -> impl Iterator<Item = LimitCheck> {
+        let limits = self.get_credit().lower_limits.previous_limits.iter();
+        limits.map(|(&scope, &(_, change_number))| LimitCheck {
+            scope,
+            limit: self.get_checked_limit(scope),
+            change_number,
+        })
+    }
+
+    /// Returns the scopes of a peer's `check` that have a deficit, or `None` if this partition has a
+    /// higher limit or does not know its shares.
+    pub fn list_deficits(&self, check: LimitCheck) -> Option<Vec<RiskScope>> {
+        let credit = self.get_credit();
+        if credit.needs_synchronization || self.get_checked_limit(check.scope) > check.limit {
+            return None;
+        }
+        let mut scopes =
+            check.scope.map_or_else(|| credit.accounts.keys().copied().collect(), |it| vec![it]);
+        charge_reductions(2 * scopes.len());
+        scopes.retain(|&scope| self.has_deficit(scope));
+        Some(scopes)
+    }
+
+    /// Each of `deficit_scopes` keeps the previous default limit until it has a check of its own.
+    pub(super) fn confirm_limit(
+        &mut self,
+        check: LimitCheck,
+        deficit_scopes: &[RiskScope],
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let previous = self.get_credit().lower_limits.previous_limits.get(&check.scope);
+        if previous.is_none_or(|&(_, change_number)| change_number != check.change_number) {
+            return;
+        }
+        charge_reductions(2 * deficit_scopes.len());
+        for &scope in deficit_scopes.iter().filter(|_| check.scope.is_none()) {
+            self.set_previous_limit(Some(scope), self.find_previous_limit(Some(scope)), step);
+        }
+        if check.scope.is_none() || deficit_scopes.is_empty() {
+            self.set_previous_limit(check.scope, None, step);
+        }
+    }
+}

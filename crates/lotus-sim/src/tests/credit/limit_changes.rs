@@ -1,0 +1,75 @@
+//! A first or lower credit limit during the day.
+
+use super::allocation::{UNIT_QUANTITY, cancel_bid, run_case, try_bid};
+use super::*;
+use lotus_types::{LimitKind, ProtectionAction, RiskGroupId};
+
+fn set_limit(simulation: &mut Simulation, partition_ids: &[u16], value: u64) -> Verdict {
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+    let action = Action::Protection(ProtectionAction::SetLimit { risk_group, kind, value });
+    simulation.access_member(simulation.plan.member_count, |member, context| {
+        for &id in partition_ids {
+            member.send_request(Symbol::create_wildcard(PartitionId(id)), action, context);
+        }
+    });
+    simulation.run_for(ROUND_TRIP)
+}
+
+#[test]
+fn uses_no_part_of_a_lower_limit_that_a_silent_partition_may_have_used() {
+    run_case(|simulation| {
+        assert!(try_bid(simulation, (0, 9), 1)?.is_some());
+        set_limit(simulation, &[0], 10)?;
+        let pause = Fault::Pause { nodes: vec![0, 1, 2] };
+        simulation.start_fault(&pause);
+        simulation.run_for(crate::random::SECOND)?;
+
+        // The others can have used at most two thirds of 31.
+        set_limit(simulation, &[1, 2], 25)?;
+        assert!(try_bid(simulation, (1, 5), 1)?.is_none());
+        assert!(try_bid(simulation, (1, 1), 1)?.is_some());
+        set_limit(simulation, &[1, 2], 10)?;
+        assert!(try_bid(simulation, (2, 1), 5)?.is_none());
+
+        simulation.end_fault(&pause);
+        simulation.wait_until_healthy()?;
+        assert!(try_bid(simulation, (2, 1), 20)?.is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn uses_freed_credit_only_after_it_has_covered_the_deficit_of_a_lower_limit() {
+    run_case(|simulation| {
+        assert!(try_bid(simulation, (0, 9), 1)?.is_some());
+        let bid = try_bid(simulation, (1, 3), 1)?.unwrap();
+        set_limit(simulation, &[0, 1, 2], 10)?;
+        simulation.run_for(crate::random::SECOND)?;
+
+        cancel_bid(simulation, 1, bid)?;
+
+        assert!(try_bid(simulation, (1, 2), 20)?.is_none());
+        assert!(try_bid(simulation, (1, 1), 3)?.is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn counts_the_earlier_trades_of_the_day_against_a_first_limit() {
+    let remove_limit = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.protection.risk_limits.max_traded_notional = 0;
+    };
+    let violations = find_violations(0, remove_limit, |simulation, _| {
+        for side in [Side::Buy, Side::Sell] {
+            send_request(simulation, 0, create_order(simulation.now, side, 10 * UNIT_QUANTITY))?;
+        }
+
+        set_limit(simulation, &[0, 1, 2], 25)?;
+
+        assert!(try_bid(simulation, (1, 6), 10)?.is_none());
+        assert!(try_bid(simulation, (1, 5), 3)?.is_some());
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
