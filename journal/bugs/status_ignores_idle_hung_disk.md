@@ -4,4 +4,4 @@
 - **Symptom:** Without orders, a node with a hung disk stayed ready, and the other two stoppable.
 - **Cause:** A replica notices a hang only when it writes, and only `drain` and `rolling-restart` made it write.
 - **Fix:** Each node probes its log once a second, which writes only if that is idle. One stalled replica excludes all replicas of its node from the status's quorums. That costs an idle node one small synced write per second and thread. A node without any partition is still probed only by those two commands.
-- **Test:** `notices_the_hung_disk_of_an_idle_node_unasked`.
+- **Test:** `notices_the_hung_disk_of_an_idle_node_unasked`. The known-issue script `status_ignores_idle_hung_disk.py` shows the node without a partition.

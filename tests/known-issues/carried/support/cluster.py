@@ -261,13 +261,15 @@ class Connection:
 class OrderConnection(Connection):
     """A login without cancel on disconnect. `positions` maps partitions to last report numbers."""
 
-    def __init__(self, cluster, node, session, positions=(), cancel_on_disconnect=False):
+    def __init__(
+        self, cluster, node, session, positions=(), cancel_on_disconnect=False, epoch=None
+    ):
         super().__init__(cluster.get_address(node, "order"))
         positions = dict(positions)
         group = struct.pack("<HH", 11, len(positions))
         group += b"".join(struct.pack("<HQB", *position, 1) for position in positions.items())
-        epoch = time.time_ns() // 1000
-        self.request_id = 2**53 + epoch
+        time_us = time.time_ns() // 1000
+        self.epoch, self.request_id = epoch or time_us, 2**53 + time_us
         self.socket.sendall(
             encode_frame(
                 1,
@@ -275,7 +277,7 @@ class OrderConnection(Connection):
                 3,
                 session,
                 bytes.fromhex(get_secret(session)),
-                epoch,
+                self.epoch,
                 cancel_on_disconnect,
                 0,
                 1000,

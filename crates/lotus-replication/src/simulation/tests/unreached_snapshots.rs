@@ -198,6 +198,27 @@ fn forces_a_sole_voter_from_a_snapshot_without_terms_unless_an_override_may_have
     }
 }
 
+/// The snapshot is valid, but has no terms, and the node's term shows an earlier override.
+#[test]
+#[should_panic(expected = "the sole voter has no state")]
+fn known_issue_damaged_survivor_rebuilds_forever() {
+    let (mut scenario, _) = start_with_detached_snapshot(180);
+    scenario.inject(&[Crash(1)]);
+    let disk = &mut scenario.0.nodes[1].disk;
+    disk.archive.origins.clear();
+    disk.hard_state.term = lotus_journal::get_next_fork_term(disk.hard_state.term);
+    scenario.inject(&[Start(1)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    // The override may lose whatever the survivor has set aside.
+    let last_index = scenario.get_status(1).last_index;
+    scenario.0.checker.committed.truncate(last_index as usize);
+
+    scenario.0.force_survivors(&[1]).unwrap();
+
+    let archive = &scenario.0.nodes[1].disk.archive;
+    assert!(archive.can_rebuild(archive.get_last_position().index), "the sole voter has no state");
+}
+
 #[test]
 fn keeps_a_detached_snapshot_through_a_crash_during_the_override() {
     for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
