@@ -57,3 +57,11 @@ Half of its seeds now kill processes, move nodes to other machines and back, and
 | The wait for a backfill | [Wrong, and now as strict as before](bugs/replica_recovers_after_faults_end.md) for everything but the backfill itself |
 
 A cut-off standby is [fenced](bugs/resume_without_leaves_standby_unfenced.md) now.
+
+## The check of the changes for 0.5.0
+
+Group seeds 15,000,000,000 to 15,000,999,999 ran on the final rules, and 15,000,369,537 failed. Before [one further fix](bugs/replica_after_lost_range_has_no_state.md), the million from 14,000,000,000 had
+that bug's seed and 14,000,547,450, and an earlier 200,000 had 13,000,069,847 and 13,000,104,734.
+
+Those four, and 9,100,883,095 of 0.4.0, have one cause, which is open. A leader of five demotes a blocked voter just as two others die, and before it suspects them. Its log then names four voters, of which two run,
+so the group waits for `force-recovery --majority-lost`. The simulated operator has already chosen the plain override.
