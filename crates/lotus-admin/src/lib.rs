@@ -90,5 +90,7 @@ pub use stream::{
     DayTotals, PartitionCursor, REPLAY_ERROR_PREFIX, StreamEvent, StreamPage, StreamReader,
 };
 pub use threads::map_concurrently;
-pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};
+pub use trades::{
+    BreakParty, BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades,
+};
 pub use unconfirmed::UnconfirmedCommand;

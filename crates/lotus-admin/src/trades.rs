@@ -7,7 +7,7 @@ use crate::{AdminClient, ClusterStatus, fetch_connections};
 use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;
 use lotus_partition::{TradePage, TradeQuery, TradeSide};
-use lotus_types::{BrokenSide, PartitionId, Sequence, SessionId, Symbol};
+use lotus_types::{BrokenExecution, BrokenSide, PartitionId, Sequence, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -71,12 +71,25 @@ pub struct BreakRequest {
     pub trade_sequence: Sequence,
 }
 
+/// One party to a broken trade. Commands of the previous release read it too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BreakParty {
+    session: SessionId,
+    execution: BrokenExecution,
+}
+
+impl From<&BrokenSide> for BreakParty {
+    fn from(&BrokenSide { session, execution, .. }: &BrokenSide) -> Self {
+        Self { session, execution }
+    }
+}
+
 /// The leader's answer to a [`BreakRequest`].
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BreakResponse {
     /// This request or an earlier one has broken the trade.
-    Broken(Vec<BrokenSide>),
+    Broken(Vec<BreakParty>),
     /// The current day has no such trade.
     Missing,
     /// The trade precedes a restore or a forced recovery.
@@ -135,7 +148,7 @@ pub fn break_trade(
 fn summarize_break(
     config: &ClusterConfig,
     BreakRequest { symbol, trade_sequence }: BreakRequest,
-    sides: &[BrokenSide],
+    sides: &[BreakParty],
 ) -> Result<BreakSummary> {
     let [first, second] = sides else { bail!("the node sent the sides {sides:?}") };
     let (quantity, price) = (first.execution.quantity, first.execution.price.format_decimal());
@@ -155,4 +168,29 @@ fn summarize_break(
         unnotified_sessions.push(session);
     }
     Ok(BreakSummary { text, unnotified_sessions })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_and_writes_the_answer_to_a_break_as_release_0_4_0_does() {
+        let mut party = serde_json::json!({
+            "session": 1,
+            "execution": {
+                "trade_sequence": 3, "execution_number": 2, "order_id": 7, "side": "Sell",
+                "price": 10000, "quantity": 1, "remaining_quantity": 0, "is_canceled": false,
+                "executed_quantity": 1, "average_price": 100000000,
+            },
+            "label": null,
+        });
+
+        let response: BreakResponse =
+            serde_json::from_value(serde_json::json!({ "broken": [party] })).unwrap();
+
+        // That release reads a missing `label` as null.
+        party.as_object_mut().unwrap().remove("label");
+        assert_eq!(serde_json::json!(response), serde_json::json!({ "broken": [party] }));
+    }
 }

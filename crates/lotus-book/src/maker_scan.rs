@@ -60,7 +60,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             && let Some(offer) = offers.next()
         {
             visit_count += 1;
-            if prevention == SelfTradePrevention::Off || !offer.is_own_for(origin.firm, &options) {
+            if prevention == SelfTradePrevention::Off
+                || !self.is_own_order(&offer, (origin.firm, origin.session), &options)
+            {
                 (price, quantity) =
                     (Some(offer.price), quantity.saturating_sub(offer.open_quantity.0));
             } else if !self.cancels_maker_only(prevention, origin, &offer) {
@@ -92,7 +94,8 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
                     return (Some(CancelReason::FillLimit), visit_count);
                 }
                 visit_count += 1;
-                if prevention != SelfTradePrevention::Off && maker.is_own_for(origin.firm, &options)
+                if prevention != SelfTradePrevention::Off
+                    && self.is_own_order(&maker, (origin.firm, origin.session), &options)
                 {
                     if self.cancels_maker_only(prevention, origin, &maker) {
                         continue;

@@ -40,6 +40,33 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         Some(self.store.pool.max_fill_count.into()).filter(|&count| count > 0).unwrap_or(u64::MAX)
     }
 
+    /// Returns whether self-trade prevention applies between `maker` and an incoming order.
+    #[inline(always)]
+    pub(crate) fn is_own_order(
+        &self,
+        maker: &RestingOrder,
+        (firm, session): (FirmId, SessionId),
+        options: &OrderOptions,
+    ) -> bool {
+        maker.is_own_for(firm, options) && !self.is_other_client(maker.session, session, options)
+    }
+
+    /// Returns whether the order has the default self-trade group of its session's risk group, and
+    /// `maker` is in another risk group, whose choice of that number must not affect it.
+    #[cold]
+    fn is_other_client(
+        &self,
+        maker: SessionId,
+        session: SessionId,
+        options: &OrderOptions,
+    ) -> bool {
+        let pool = &*self.store.pool;
+        let groups = pool.find_risk_group(session).zip(pool.find_risk_group(maker));
+        pool.rules_version >= 5
+            && groups
+                .is_some_and(|(own, other)| own != other && own.0 == options.terms.self_trade_group)
+    }
+
     /// Returns what `prevention` does when an order of `session` reaches its own order `maker`. A
     /// session in a risk group cancels only that group's orders, whichever self-trade group it names.
     #[cold]
@@ -195,7 +222,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             if next_slot != NIL && taker.open_quantity > maker.get_displayed_quantity() {
                 self.store.pool.prefetch_removal(next_slot);
             }
-            if maker.is_own_for(taker.firm, &taker.options)
+            if self.is_own_order(&maker, (taker.firm, taker.session), &taker.options)
                 && prevention != SelfTradePrevention::Off
             {
                 let prevention = self.restrict_prevention(prevention, taker.session, maker.session);

@@ -206,8 +206,11 @@ impl ReferenceBook {
     ) -> SelfTradePrevention {
         let is_in_scope = self.rules_version < 5
             || [RiskGroupId::NONE, self.get_risk_group(maker.session)].contains(&risk_group);
+        let is_other_client = !is_in_scope
+            && self.get_risk_group(maker.session) != RiskGroupId::NONE
+            && taker.options.terms.self_trade_group == risk_group.0;
         match taker.options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention) {
-            _ if !maker.is_own_for(taker) => SelfTradePrevention::Off,
+            _ if !maker.is_own_for(taker) || is_other_client => SelfTradePrevention::Off,
             SelfTradePrevention::Off => SelfTradePrevention::Off,
             _ if !is_in_scope => SelfTradePrevention::CancelIncoming,
             prevention => prevention,

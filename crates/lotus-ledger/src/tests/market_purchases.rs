@@ -169,3 +169,19 @@ fn cancels_a_resting_order_only_within_the_scope_of_the_login() {
         }
     }
 }
+
+#[test]
+fn trades_with_another_risk_groups_order_that_names_its_default_self_trade_group() {
+    for time_in_force in [ImmediateOrCancel, FillOrKill] {
+        let mut replay = create_market(TradingRules::default(), RiskLimits::default());
+        let terms = OrderTerms { self_trade_group: 2, ..OrderTerms::NONE };
+        let options = OrderOptions { terms, ..OrderOptions::NONE };
+        send_action(&mut replay, 11, create_new(1, (Side::Sell, Price::SCALE, 1), Day, options));
+
+        let reports =
+            send_action(&mut replay, 12, create_purchase(1, time_in_force, CancelBoth, 0));
+
+        let fills = reports.iter().filter(|kind| matches!(kind, ReportKind::Executed { .. }));
+        assert_eq!(fills.count(), 2, "{reports:?}");
+    }
+}

@@ -286,7 +286,8 @@ async fn break_trade(
             Some(TradeState::BeforeGeneration) => return Ok(Json(BreakResponse::BeforeGeneration)),
             Some(TradeState::Expired) => return Ok(Json(BreakResponse::Expired)),
             Some(TradeState::Broken) => {
-                return Ok(Json(BreakResponse::Broken(search.get_sides().to_vec())));
+                let parties = search.get_sides().iter().map(Into::into).collect();
+                return Ok(Json(BreakResponse::Broken(parties)));
             }
             Some(_) if attempt_count == MAX_BREAK_ATTEMPT_COUNT => {
                 return Ok(Json(BreakResponse::Busy));
