@@ -84,10 +84,23 @@ fn acknowledges_each_part_of_a_mass_quote_at_the_position_of_its_report() {
     let symbols = Symbol::list_probes(2);
     gateway.send(&format_mass_quote(2, &[0, 1].map(|it| format!("55={}|132=1", symbols[it]))));
     let requests = gateway.take_requests();
+    let fill = ReportKind::Executed {
+        sequence: Sequence(2),
+        order_id: OrderId::BID_QUOTE,
+        side: Side::Buy,
+        price: Price(Price::SCALE),
+        quantity: Quantity(10),
+        open_quantity: Quantity(0),
+        executed_quantity: Quantity(10),
+        average_price: AveragePrice::default(),
+        liquidity: Liquidity::Maker,
+    };
 
     deliver_outcome(&mut gateway, &requests[0], 1);
+    gateway.deliver_report((symbols[0], None), 2, fill);
 
-    gateway.expect_messages(&["35=b|131=0-1-7|117=q|297=10"]);
+    // Neither message waits for the other partition.
+    gateway.expect_messages(&["35=b|131=0-1-7|117=q|297=10", "35=8|150=F|32=10"]);
 }
 
 #[test]
