@@ -4,7 +4,7 @@
 - **Symptom.** The old site was stopped before the promotion, as required. It restarted while the promoted site did not answer, and filled a resting order a second time.
 - **Cause.** A starting node waited only 2 s for the other site.
 - **Fix.** The timeout is gone. Each process needs a fact: a majority of its site knows no other site, the other site answers, a peer that has such a fact says so (cluster version 5), or an operator runs `standby resume` or `promote`.
-  A waiting node is not ready, and not eligible for leadership. An answer counts only from the site's own peer, and from a node that has had a majority's records.
+  A waiting node is not ready, and not eligible for leadership. An answer counts only from the site's [current peer](replaced_standby_confirms_old_site.md), and [after a commit there](paused_standby_node_confirms_old_site.md).
   A node that merely sees a higher epoch after its start is not confirmed: the promotion may have committed before the stop, and been applied after it.
   **Cost:** a primary site whose nodes have all stopped does not trade until the other site answers or an operator resumes it. Before the upgrade is finalized, that holds for each restarted node.
   **What remains:** a site that has run throughout, against the operator's statement, sees the same messages whether the link is cut or the other site is promoted. It must trade in the first run. Only the tokens below stop it.

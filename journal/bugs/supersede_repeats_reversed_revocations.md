@@ -4,4 +4,4 @@
 - **Symptom.** It canceled the orders of a restored firm, and halted a relisted instrument.
 - **Cause.** A promotion reset each ledger's version of the reference data to 0, so a site that had traded itself got all its events again.
 - **Fix.** A ledger keeps its version if that is one of this site. Marking the earlier events as applied instead would have skipped one that a ledger still lacked.
-- **Test.** `keeps_the_orders_of_a_restored_firm_when_the_primary_site_supersedes_the_other` in crates/lotus/tests/members/standby/claims.rs.
+- **Test.** `repeats_no_reversed_revocation_or_delisting_when_the_primary_site_supersedes_the_other` in crates/lotus/tests/members/standby/claims.rs.

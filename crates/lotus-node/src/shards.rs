@@ -31,8 +31,6 @@ pub(crate) struct ShardGroup {
     /// The nodes that were suspected when an operator forced a group of any shard.
     lost_nodes: Mutex<NodeSet>,
     pub confirmation: Confirmation,
-    /// The highest version of the records that a request of the standby site has shown it to have.
-    pub copied_version: AtomicU64,
 }
 
 impl ShardGroup {
@@ -45,7 +43,6 @@ impl ShardGroup {
             is_stopping: false.into(),
             lost_nodes: Mutex::default(),
             confirmation: Confirmation::default(),
-            copied_version: 0.into(),
         }
     }
 

@@ -89,6 +89,7 @@ pub struct Reference {
     pub max_instrument_count: Cell<usize>,
     parser: Rc<RulesParser>,
     protection: Cell<ProtectionOptions>,
+    withdrawal_version: Cell<u64>,
     restrictions: RefCell<restrictions::RestrictionRecords>,
     /// Every record except the logins and the listings, which only `control` holds.
     records: RefCell<BTreeMap<RecordKey, ReferenceRecord>>,
@@ -110,6 +111,7 @@ impl Reference {
             max_instrument_count: Cell::new(lotus_types::MAX_INSTRUMENT_COUNT),
             parser,
             protection: Cell::default(),
+            withdrawal_version: Cell::default(),
             restrictions: RefCell::default(),
             records: RefCell::default(),
             partition_count,
@@ -119,6 +121,11 @@ impl Reference {
     /// Returns the version up to which the control group's records are applied.
     pub fn get_version(&self) -> u64 {
         self.logins.version.get()
+    }
+
+    /// Returns the last applied version that has revoked a login or a firm, or replaced a secret or roles.
+    pub fn get_withdrawal_version(&self) -> u64 {
+        self.withdrawal_version.get()
     }
 
     /// Returns whether the applied records include the whole initial import.
@@ -230,6 +237,9 @@ impl Reference {
                 StoredValue::Record(record) => self.apply_record(record, affected)?,
                 StoredValue::Event(event, version) => {
                     self.logins.record_event(event, version);
+                    if !matches!(event, ReferenceEvent::Delisted(_)) {
+                        self.withdrawal_version.set(version);
+                    }
                     match event {
                         ReferenceEvent::LoginRevoked(session)
                         | ReferenceEvent::SecretReplaced(session) => {

@@ -129,34 +129,41 @@ pub fn remove_standby_site(config: &ClusterConfig, timeout: Duration) -> Result<
 }
 
 /// Waits until the standby site, if there is one, has committed the records of the primary site of
-/// `config` up to `version`. A promotion then keeps them.
+/// `config` up to `version`, and their effects on the orders. A promotion then keeps both. Without a
+/// `version`, it waits for the last one that has withdrawn some access.
 pub fn wait_for_standby_copy(
     config: &ClusterConfig,
-    version: u64,
+    version: Option<u64>,
     timeout: Duration,
 ) -> Result<()> {
-    retry_until(Instant::now() + timeout, || {
-        let site = SiteView::fetch(config)?;
+    let start = Instant::now();
+    retry_until(start + timeout, || {
+        let (site, elapsed) = (SiteView::fetch(config)?, start.elapsed());
         let Ok(record) = site.get_record() else { return Ok(()) };
-        if record.role == SiteRole::Primary && site.copied_version >= version {
-            return Ok(());
-        }
-        // Nodes of the previous release do not report the standby site's requests.
-        let other = site.fetch_other_site(config)?;
-        let other_record = other.get_record()?;
-        let has_copied = match other_record.role {
-            // A switchover completes only with every record.
-            SiteRole::Primary => !other_record.is_promoted && other_record.epoch >= record.epoch,
+        let version = version.unwrap_or(site.withdrawal_version);
+        let has_copied = match record.role {
+            SiteRole::Primary if site.has_superseded_peer() || site.copied_version >= version => true,
+            // The change was in effect at the start.
+            SiteRole::Primary => {
+                site.has_previous_release
+                    && Duration::from_millis(site.fetch_other_site(config)?.find_lag_ms()? + 1) < elapsed
+            }
+            // A switchover loses nothing.
             SiteRole::Standby => {
-                other_record.epoch >= record.epoch
-                    && record.role == SiteRole::Primary
-                    && other.copied_version >= version
+                let other = site.fetch_other_site(config)?;
+                let other_record = other.get_record()?;
+                !other_record.is_promoted && other_record.epoch >= record.epoch && other.check_trading().is_ok()
             }
             SiteRole::Superseded => false,
         };
-        ensure!(has_copied, "it has not copied version {version} of the reference data");
+        ensure!(has_copied, "it has not copied version {version} of the reference data, or its effects");
         Ok(())
     })
+    .context(
+        "a withdrawal of access is in effect on this site, but is not confirmed on the standby site, \
+         whose promotion would undo it; repeat this command once that site follows, after its \
+         promotion, or after `lotus standby remove`",
+    )
 }
 
 /// Lets the primary site of `config` trade without an answer of the other site, on the operator's word
@@ -165,7 +172,13 @@ pub fn resume_site(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
     let (deadline, site) = (Instant::now() + timeout, SiteView::fetch(config)?);
     let &SiteRecord { epoch, role, .. } = site.get_record()?;
     ensure!(role == SiteRole::Primary, "this site is not the primary, and nothing was changed");
-    let other_record = site.fetch_other_site(config).ok().and_then(|other| other.record);
+    let other = site.fetch_other_site(config);
+    ensure!(
+        other.is_ok() || !SiteView::is_running(&other),
+        "the other site runs, but refuses this directory's admin secret, so it may have been \
+         promoted; nothing was changed. If it was not, stop its nodes first"
+    );
+    let other_record = other.ok().and_then(|other| other.record);
     ensure!(
         other_record.is_none_or(|it| it.epoch < epoch + u64::from(it.role != SiteRole::Primary)),
         "the other site was promoted, and nothing was changed; run `lotus standby rejoin` for this one"

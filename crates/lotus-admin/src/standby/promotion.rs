@@ -112,10 +112,7 @@ fn confirm_primary_site(
     let has_changed = record.is_promoted
         && site.partitions.values().any(|status| status.site.activation.epoch < record.epoch);
     let trading_site = wait_until_primary(config, deadline).context(UNFINISHED_CAUSE)?;
-    // The record stays that of a promotion when the site gets a new standby site.
-    let is_promoted = trading_site.partitions.values().all(|status| {
-        status.site.get_current_promotion().is_some_and(|it| it.other_site == record.peer.id)
-    });
+    let is_promoted = trading_site.has_superseded_peer();
     ensure!(is_promoted || has_other_answered, CAUSE);
     let complete_times = BTreeMap::new();
     Ok(PromotionResult { site: trading_site, has_changed, is_promoted, complete_times })

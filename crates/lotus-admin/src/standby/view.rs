@@ -14,6 +14,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first cluster version of a release that has [`SiteStatus::copied_versions`].
+const COPY_REPORT_VERSION: u16 = 5;
 
 /// The state of one site.
 pub struct SiteView {
@@ -27,8 +29,14 @@ pub struct SiteView {
     pub max_version: Option<u16>,
     /// Whether every node that has answered with `record` [waits](SiteStatus::is_waiting).
     pub is_waiting: bool,
-    /// The highest [`SiteStatus::copied_version`] of those nodes.
+    /// The version up to which [`SiteStatus::copied_versions`] cover every partition.
     pub(super) copied_version: u64,
+    /// The highest [`SiteStatus::withdrawal_version`].
+    pub(super) withdrawal_version: u64,
+    /// Whether a node runs a release that reports neither of those.
+    pub(super) has_previous_release: bool,
+    /// Whether all nodes that have answered know the same other site in the same epoch.
+    has_single_peer: bool,
     /// The latest Unix time of any node.
     pub(super) time_ms: u64,
     /// The nodes that wait.
@@ -91,6 +99,15 @@ impl SiteView {
         };
         let (record, statuses) = (newest.record.clone(), answers.iter().map(|(_, status)| status));
         let current = answers.iter().filter(|(_, status)| get_epoch(status) == get_epoch(newest));
+        let get_peer =
+            |status: &SiteStatus| status.record.as_ref().map(|it| (it.epoch, it.peer.id));
+        let mut copied_versions = vec![0; config.partition_count.into()];
+        for &(partition, version) in current.clone().flat_map(|(_, status)| &status.copied_versions)
+        {
+            if let Some(highest) = copied_versions.get_mut(usize::from(partition.0)) {
+                *highest = version.max(*highest);
+            }
+        }
         Ok(Self {
             id,
             record,
@@ -101,7 +118,12 @@ impl SiteView {
                 .min()
                 .filter(|_| error.is_none()),
             is_waiting: current.clone().all(|(_, status)| status.is_waiting),
-            copied_version: current.clone().map(|(_, it)| it.copied_version).max().unwrap_or(0),
+            copied_version: copied_versions.into_iter().min().unwrap_or(0),
+            withdrawal_version: statuses.clone().map(|it| it.withdrawal_version).max().unwrap_or(0),
+            has_previous_release: statuses
+                .clone()
+                .any(|status| status.max_version < COPY_REPORT_VERSION),
+            has_single_peer: statuses.clone().all(|status| get_peer(status) == get_peer(newest)),
             time_ms: statuses.clone().map(|status| status.time_ms).max().unwrap_or(0),
             waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
             partition_count: config.partition_count,
@@ -115,6 +137,28 @@ impl SiteView {
     pub fn get_record(&self) -> Result<&SiteRecord> {
         let record = self.record.as_ref().filter(|record| !record.is_only_site());
         record.context("this site has no other; `lotus standby create` adds one")
+    }
+
+    /// Returns whether the other site is still the one that this site's promotion has superseded. The
+    /// record stays that of a promotion when the site gets a new standby site.
+    pub fn has_superseded_peer(&self) -> bool {
+        let Some(record) = self.record.as_ref().filter(|record| record.is_promoted) else {
+            return false;
+        };
+        let mut promotions =
+            self.partitions.values().filter_map(|it| it.site.get_current_promotion());
+        promotions.any(|it| (it.epoch, it.other_site) == (record.epoch, record.peer.id))
+    }
+
+    /// Passes the confirmation of the nodes that trade on to those that wait. From cluster version 5 on,
+    /// the nodes do that themselves.
+    pub fn relay_confirmation(&self, config: &ClusterConfig) -> Result<()> {
+        match &self.record {
+            Some(record) if self.has_single_peer && self.trading_count > 0 => {
+                self.resume_nodes(config, record.epoch).map(drop)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless every partition has a leader.

@@ -4,7 +4,8 @@
 //! facts, and no timeout replaces them (`journal/bugs/cut_off_site_keeps_trading.md`):
 //!
 //! - a majority of its site knows no other site;
-//! - the other site has answered with an epoch that is not higher;
+//! - the other site, as that majority knows it, has answered with an epoch that is not higher, after
+//!   a read through its control group's log;
 //! - a peer has one of these facts, and has therefore run since;
 //! - an operator has promoted or resumed the site in its current epoch.
 
@@ -26,6 +27,8 @@ const FRAME_VERSION: u16 = 5;
 pub(crate) struct Confirmation {
     /// A record of at least this epoch had not been superseded at some time since the start.
     confirmed_epoch: AtomicU64,
+    /// From an answer of the other site, which may be outdated.
+    reported_epoch: AtomicU64,
     /// From a login's token.
     proved_epoch: AtomicU64,
     /// From a request of the other site.
@@ -40,6 +43,19 @@ impl Confirmation {
     /// Records that the venue had no epoch above `epoch` at some time since the start.
     pub fn confirm_epoch(&self, epoch: u64) {
         self.confirmed_epoch.fetch_max(epoch, Relaxed);
+    }
+
+    pub(super) fn record_reported_epoch(&self, epoch: u64) {
+        self.reported_epoch.fetch_max(epoch, Relaxed);
+    }
+
+    /// Returns whether the node should ask the other site for a confirmation. Before it has had a
+    /// majority's records, its own may name a site that has been replaced. It also needs one to take
+    /// over, because the other site may have abandoned its switchover by a promotion.
+    pub(super) fn needs_answer(&self, record: &SiteRecord) -> bool {
+        let is_due = self.confirmed_epoch.load(Relaxed) == 0
+            || self.reported_epoch.load(Relaxed) > record.epoch;
+        self.is_synchronized() && is_due
     }
 
     pub(super) fn record_proved_epoch(&self, epoch: u64) {
@@ -72,6 +88,7 @@ impl Confirmation {
         match self.confirmed_epoch.load(Relaxed) {
             _ if record.role == SiteRole::Superseded => false,
             _ if self.find_later_epoch(record).is_some() => false,
+            _ if self.reported_epoch.load(Relaxed) > record.epoch => false,
             0 => record.is_only_site() || self.resumed_epoch.load(Relaxed) == record.epoch,
             confirmed_epoch => confirmed_epoch <= record.epoch,
         }

@@ -11,12 +11,11 @@ use crate::Node;
 use lotus_access::{ACTIVATION_KEY, is_mirrored_key};
 use lotus_ledger::SiteId;
 use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, StandbyProgress, UnreadBatch};
-use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite};
+use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite, Submission};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId, charge_reductions};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 
 /// One step of a response ends with the version at which it has this many records, or one change's bytes.
 const MAX_RECORD_COUNT: usize = 512;
@@ -34,12 +33,17 @@ pub struct RecordRequest {
     pub is_copying: bool,
     /// The version after which that starts. `None` stands for that of the site's activation.
     pub after_version: Option<u64>,
+    /// Whether the answer must be later than the request. The driver carries it beside the encoded
+    /// request, whose format the previous release shares, and [restores](RecordResponse::request) it.
+    #[serde(skip)]
+    pub needs_confirmation: bool,
 }
 
 /// The answer to a [`RecordRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordResponse {
-    request: RecordRequest,
+    /// What it answers.
+    pub request: RecordRequest,
     /// The responder.
     site: PeerSite,
     record: Option<SiteRecord>,
@@ -48,6 +52,7 @@ pub struct RecordResponse {
     /// Whether the responder has no later version.
     pub is_complete: bool,
     /// Whether the responder hears the leader of its control group, and has had a majority's records.
+    /// The driver clears it if the request's [barrier](Node::submit_read_barrier) has not committed.
     pub is_current: bool,
 }
 
@@ -102,8 +107,15 @@ impl Node {
             is_copying: record.role == SiteRole::Standby
                 && leader == Some(self.peers.get_local_node()),
             after_version: read_progress(&self.control).version,
+            needs_confirmation: self.group.confirmation.needs_answer(&record),
         };
         Some((request, record.peer))
+    }
+
+    /// Returns the commit that must precede the answer to `request`, if that needs one. A node that
+    /// was paused or cut off can have missed its site's promotion, and still know a leader.
+    pub fn submit_read_barrier(&self, request: RecordRequest) -> Option<Submission> {
+        request.needs_confirmation.then(|| self.control.submit(Change::WriteRecords(Vec::new())))
     }
 
     /// Starts the answer to `request`. `nodes` are the members of this node's layout.
@@ -114,10 +126,7 @@ impl Node {
     ) -> RecordResponse {
         // The other site may be unable to get an answer from this one's requests.
         self.group.confirmation.record_requester_epoch(request.epoch);
-        let response = self.read_record_step(request, nodes);
-        let copied_version = request.after_version.filter(|_| response.changes.is_some());
-        self.group.copied_version.fetch_max(copied_version.unwrap_or(0), Ordering::Relaxed);
-        response
+        self.read_record_step(request, nodes)
     }
 
     /// Appends further records to `response`, unless it is complete or full. Returns whether it has.
@@ -201,9 +210,12 @@ impl Node {
             && other.epoch == own.epoch
             && response.site.id != own_id;
         let epoch = other.epoch + u64::from(is_conflict);
-        // A node that is not current may have missed its site's promotion. Another cluster at its
-        // address knows nothing about that site.
-        if (response.is_current && response.site.id == own.peer.id) || epoch > own.epoch {
+        self.group.confirmation.record_reported_epoch(epoch);
+        // Another cluster at the peer's address knows nothing about that site.
+        let is_confirmed = response.request.needs_confirmation
+            && response.is_current
+            && response.site.id == own.peer.id;
+        if is_confirmed {
             self.group.confirmation.confirm_epoch(epoch);
         }
         let record = if epoch > own.epoch && !is_switchover {
@@ -220,11 +232,13 @@ impl Node {
             let changes =
                 response.changes.as_mut().filter(|_| is_next && own.role == SiteRole::Standby)?;
             let writes = self.create_copy_writes(changes, progress, response.is_complete);
-            if !writes.is_empty() {
-                return Some(create_change(control, own.role, writes));
+            // The other site's write lock precedes its record, so its reference data is final. Each
+            // confirmation raises its version, so the progress never is.
+            let is_final =
+                is_switchover && is_confirmed && response.is_complete && progress.has_completed;
+            if !is_final || writes.iter().any(|write| is_mirrored_key(&write.key)) {
+                return (!writes.is_empty()).then(|| create_change(control, own.role, writes));
             }
-            // The other site's write lock precedes its record, so its reference data is final.
-            (is_switchover && response.is_complete).then_some(())?;
             SiteRecord { epoch, role: SiteRole::Primary, is_promoted: false, ..own }
         };
         Some(create_record_change(control, &record))
@@ -313,7 +327,8 @@ impl Node {
                 if let Some(progress) = request.progress {
                     partition.record_standby_progress(request.requester, progress);
                 }
-                partition.capture_mirror_batch(own_id, request.cursor)
+                (partition.capture_mirror_batch(own_id, request.cursor))
+                    .inspect(|_| partition.update_copied_version(own_id))
             }
             None => Err(MirrorRefusal::Unavailable),
         };

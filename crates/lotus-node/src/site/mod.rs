@@ -32,7 +32,6 @@ use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 pub(crate) use token::create_token_exchange;
 
 /// One shard's view of its site.
@@ -53,10 +52,13 @@ pub struct SiteStatus {
     /// Whether the site is the primary, but the node does not know yet that the other was not promoted.
     #[serde(default)]
     pub is_waiting: bool,
-    /// The version of the primary site's records up to which the standby site has committed them, as
-    /// far as the node knows.
+    /// For some of its replicas on the primary site, a version of the reference data whose records and
+    /// effects in that partition the standby site has committed.
     #[serde(default)]
-    pub copied_version: u64,
+    pub copied_versions: Vec<(PartitionId, u64)>,
+    /// The last version that has withdrawn some access, or 0.
+    #[serde(default)]
+    pub withdrawal_version: u64,
     /// The node's Unix time.
     #[serde(default)]
     pub time_ms: u64,
@@ -170,7 +172,7 @@ impl Site {
 
 impl Node {
     /// See [`SiteStatus::is_waiting`].
-    pub(crate) fn is_waiting_for_site(&self) -> bool {
+    pub fn is_waiting_for_site(&self) -> bool {
         read_record(&self.control).is_some_and(|it| self.group.confirmation.is_waiting(&it))
     }
 
@@ -182,10 +184,10 @@ impl Node {
         SiteStatus {
             id: self.reference.cluster_id,
             is_waiting: self.is_waiting_for_site(),
-            copied_version: match is_primary(&self.control) {
-                true => self.group.copied_version.load(Ordering::Relaxed),
-                false => progress.version.unwrap_or(0),
-            },
+            copied_versions: Vec::from_iter(
+                partitions.iter().filter_map(|it| Some((it.id, it.find_copied_version()?))),
+            ),
+            withdrawal_version: self.reference.get_withdrawal_version(),
             time_ms: self.root.get_system().get_wall_time() / 1_000_000,
             record,
             max_version: self.control.get_status().supported_versions.max,

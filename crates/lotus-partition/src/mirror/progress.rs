@@ -21,6 +21,10 @@ pub(crate) struct StandbyReport {
     site: SiteId,
     progress: StandbyProgress,
     arrival_time: Time,
+    /// The ledger's version of the reference data at an index that the site has copied.
+    copied_version: u64,
+    /// A later index, and the version there.
+    uncopied_version: Option<(u64, u64)>,
 }
 
 impl Partition {
@@ -34,7 +38,36 @@ impl Partition {
     /// Records the `progress` that the standby `site` has stated in a request.
     pub fn record_standby_progress(&self, site: SiteId, progress: StandbyProgress) {
         let arrival_time = self.system.get_time();
-        self.standby_report.set(Some(StandbyReport { site, progress, arrival_time }));
+        let previous = self.standby_report.get().filter(|report| report.site == site);
+        let (copied_version, uncopied_version) =
+            previous.map_or((0, None), |report| (report.copied_version, report.uncopied_version));
+        let report =
+            StandbyReport { site, progress, arrival_time, copied_version, uncopied_version };
+        self.standby_report.set(Some(report));
+    }
+
+    /// Advances [`find_copied_version`](Self::find_copied_version) by the last report. Call it only if
+    /// that report's request continues the log of this site, `own_id`.
+    pub fn update_copied_version(&self, own_id: SiteId) {
+        let Some(mut report) = self.standby_report.get() else { return };
+        let sample = self.access_ledger(|ledger| {
+            let version = ledger.protection.get_reference_version(own_id);
+            (!ledger.is_paused() && !ledger.site.is_following)
+                .then_some((ledger.applied_index, version))
+        });
+        for (index, version) in report.uncopied_version.take().into_iter().chain(sample.flatten()) {
+            match index <= report.progress.copied_index {
+                true => report.copied_version = version,
+                false => _ = report.uncopied_version.get_or_insert((index, version)),
+            }
+        }
+        self.standby_report.set(Some(report));
+    }
+
+    /// Returns a version of the reference data whose effects in this partition the standby site has
+    /// committed. That site appends no entry before it has the records which the entry reflects.
+    pub fn find_copied_version(&self) -> Option<u64> {
+        Some(self.find_standby_report()??.copied_version)
     }
 
     /// Returns `None` unless another site may lack entries of this one, and then its last report.

@@ -18,6 +18,7 @@ enum Phase {
     #[default]
     Idle,
     RecordsRequested(HostIndex, RecordRequest),
+    AwaitingBarrier(HostIndex, RecordRequest, Submission),
     RecordsAnswered(Box<RecordResponse>),
     Submitting(Submission),
     EntriesRequested(HostIndex, EntryRequest),
@@ -36,6 +37,8 @@ struct Exchange {
 pub(super) struct Link {
     /// Whether every message is lost.
     pub is_cut: bool,
+    /// Whether every answer with entries is lost.
+    pub loses_entries: bool,
     loss_percent: u32,
     max_delay: u64,
     random: Random,
@@ -64,6 +67,21 @@ pub(crate) fn call_node<R>(
         Some(partition) => site.nodes[host].access_partition(site.now, partition, call),
         None => site.nodes[host].access_venue(site.now, call),
     }
+}
+
+fn read_records(
+    site: &mut Simulation,
+    host: HostIndex,
+    request: RecordRequest,
+    is_current: bool,
+) -> Option<Phase> {
+    let nodes = list_nodes(site);
+    call_node(site, (host, None), |node| {
+        let mut response = node.answer_record_request(request, nodes);
+        response.is_current &= is_current;
+        while node.continue_record_response(&mut response) {}
+        Phase::RecordsAnswered(Box::new(response))
+    })
 }
 
 fn read_entries(
@@ -95,7 +113,14 @@ impl Link {
     pub fn new(mut random: Random) -> Self {
         let max_delay = random.choose(&[1, 35, 35, 120]) * MILLISECOND;
         let loss_percent = random.choose(&[0, 0, 5, 20]);
-        Self { is_cut: false, loss_percent, max_delay, random, exchanges: BTreeMap::new() }
+        Self {
+            is_cut: false,
+            loses_entries: false,
+            loss_percent,
+            max_delay,
+            random,
+            exchanges: BTreeMap::new(),
+        }
     }
 
     /// Takes the steps that are due.
@@ -132,6 +157,7 @@ impl Link {
         let select_host = |peer| Some(get_host(selector.select_node(&peer)?.admin_address));
         let next_phase = match (std::mem::take(phase), partition) {
             _ if is_lost => None,
+            (Phase::EntriesAnswered(..), _) if self.loses_entries => None,
             (Phase::Idle, None) => {
                 call_node(own, local, Node::create_record_request).flatten().and_then(
                     |(request, peer)| Some(Phase::RecordsRequested(select_host(peer)?, request)),
@@ -148,14 +174,18 @@ impl Link {
                     })
             }
             (Phase::RecordsRequested(host, request), _) => {
-                let nodes = list_nodes(other);
-                let answer = |node: &Node| {
-                    let mut response = node.answer_record_request(request, nodes);
-                    while node.continue_record_response(&mut response) {}
-                    response
-                };
-                call_node(other, (host, None), answer)
-                    .map(|response| Phase::RecordsAnswered(Box::new(response)))
+                match call_node(other, (host, None), |node| node.submit_read_barrier(request)) {
+                    Some(Some(barrier)) => Some(Phase::AwaitingBarrier(host, request, barrier)),
+                    _ => read_records(other, host, request, true),
+                }
+            }
+            (Phase::AwaitingBarrier(host, request, mut barrier), _) => {
+                match barrier.take_result() {
+                    None if self.random.draw_chance(98) => {
+                        Some(Phase::AwaitingBarrier(host, request, barrier))
+                    }
+                    result => read_records(other, host, request, matches!(result, Some(Ok(_)))),
+                }
             }
             (Phase::RecordsAnswered(mut response), _) => {
                 if !response.is_current {
@@ -182,7 +212,7 @@ impl Link {
         };
         *time = own.now
             + match next_phase {
-                Some(Phase::Submitting(_)) => 0,
+                Some(Phase::Submitting(_) | Phase::AwaitingBarrier(..)) => 0,
                 Some(_) => self.random.draw_uniform(self.max_delay / 2..=self.max_delay),
                 None if is_request => {
                     selector.record_failure();

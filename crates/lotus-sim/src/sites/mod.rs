@@ -207,6 +207,12 @@ impl Sites {
         self.link_repair_time = if is_cut { u64::MAX } else { 0 };
     }
 
+    /// Loses every batch of entries from now on, but no record, or ends that.
+    #[cfg(test)]
+    pub fn set_entries_lost(&mut self, is_lost: bool) {
+        self.link.loses_entries = is_lost;
+    }
+
     fn end_faults(&mut self) -> Verdict {
         self.remaining_fault_count = 0;
         self.wait_until(|Self { sites, active_faults, .. }| {

@@ -2,12 +2,15 @@
 
 use super::generations::force_every_replica;
 use super::scenarios::{PARTITION, REPLICAS, create_kill};
-use super::sites::{get_role, run_sites};
+use super::sites::{get_role, run_sites, seal_first_site};
 use crate::fault::{Fault, list_two_way_links};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::Verdict;
 use crate::sites::{Sites, call_node};
-use lotus_node::{Node, RecordRequest, SiteChange, SiteRole};
+use lotus_access::ReferenceChange;
+use lotus_node::{Node, PeerSite, RecordRequest, SiteChange, SiteRecord, SiteRole};
+use lotus_types::{FirmId, JournalRecord, ProtectionEvent};
+use std::time::Duration;
 
 fn restart_nodes(sites: &mut Sites, index: usize, hosts: &[usize]) -> Verdict {
     let kill = create_kill(hosts);
@@ -59,13 +62,142 @@ fn confirms_a_restarted_node_through_its_peers_while_the_other_site_is_down() {
 }
 
 #[test]
+fn takes_no_confirmation_from_a_node_that_was_paused_during_the_promotion() {
+    run_sites(
+        // The resumed node then suspects no peer at once.
+        |plan| {
+            (plan.replica, plan.detector.failure_timeout) =
+                (Default::default(), Duration::from_secs(1))
+        },
+        |sites| {
+            let hosts = Vec::from_iter(0..sites.sites[0].nodes.len());
+            let (kill, pause) = (create_kill(&hosts), Fault::Pause { nodes: vec![0] });
+            sites.sites[0].start_fault(&kill);
+            sites.sites[1].start_fault(&pause);
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            sites.sites[1].start_fault(&create_kill(&hosts[1..]));
+            sites.sites[0].end_fault(&kill);
+            sites.run_for(3 * SECOND)?;
+
+            sites.sites[1].end_fault(&pause);
+            sites.run_for(3 * SECOND)?;
+
+            assert_eq!((sites.read_site(0).2, is_waiting(sites, 0)), (0, Some(true)));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn takes_no_confirmation_from_a_standby_site_whose_replacement_the_node_has_missed() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let others = create_kill(&[0, 1, 3]);
+            let first = create_kill(&[2]);
+            sites.sites[0].start_fault(&first);
+            let SiteRecord { epoch, token_key, peer, .. } = sites.read_site(0).0.unwrap();
+            let peer = PeerSite { id: [9; 16], ..peer };
+            sites.submit_change(0, SiteChange::Register { epoch, peer, token_key })?;
+            sites.run_for(SECOND)?;
+            sites.sites[0].start_fault(&others);
+
+            sites.sites[0].end_fault(&first);
+            sites.run_for(2 * SECOND)?;
+            sites.sites[0].end_fault(&others);
+            sites.run_for(4 * SECOND)?;
+
+            assert_eq!((sites.read_site(0).2, is_waiting(sites, 2)), (0, Some(true)));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn takes_over_from_no_node_that_has_missed_the_promotion_which_abandoned_the_switchover() {
+    for is_restarted in [false, true] {
+        run_sites(
+            |_| {},
+            |sites| {
+                let hosts = Vec::from_iter(0..sites.sites[0].nodes.len());
+                seal_first_site(sites)?;
+                sites.run_for(2 * SECOND)?;
+                let kill = create_kill(&[0]);
+                sites.sites[0].start_fault(&kill);
+                sites.submit_change(0, SiteChange::Promote { epoch: 2, time_ms: 0 })?;
+                sites.sites[0].start_fault(&create_kill(&hosts[1..]));
+                sites.sites[0].end_fault(&kill);
+                if is_restarted {
+                    restart_nodes(sites, 1, &hosts)?;
+                }
+
+                sites.set_link_cut(false);
+                sites.run_for(8 * SECOND)?;
+
+                assert_eq!(
+                    (get_role(sites, 1), sites.read_site(1).2),
+                    (Some(SiteRole::Standby), 0)
+                );
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn confirms_a_revocation_only_with_the_entries_that_cancel_its_orders() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let read_copied_version = |sites: &mut Sites| {
+                let read = |node: &Node| node.find_partition(PARTITION)?.find_copied_version();
+                let versions = REPLICAS
+                    .map(|host| call_node(&mut sites.sites[0], (host, Some(PARTITION)), read));
+                versions.into_iter().flatten().flatten().max()
+            };
+            sites.sites[0].members.clear();
+            sites.set_entries_lost(true);
+            sites.run_for(500 * MILLISECOND)?;
+            assert!(
+                sites.sites[0]
+                    .change_reference(0, ReferenceChange::SetFirmRevoked(FirmId(1), true))
+            );
+            sites.run_for(2 * SECOND)?;
+            let read_version = |node: &Node| node.get_site_status().withdrawal_version;
+            let version = call_node(&mut sites.sites[0], (0, None), read_version);
+            assert!(read_copied_version(sites) < version);
+
+            sites.set_entries_lost(false);
+            sites.wait_until(|sites| {
+                (read_copied_version(sites) >= version).then_some(()).ok_or("no copy".into())
+            })?;
+
+            let records = sites.sites[1].read_journals().unwrap().remove(0);
+            assert!(records.iter().any(|record| matches!(
+                record,
+                JournalRecord::Protection(
+                    _,
+                    ProtectionEvent::SessionEnded { is_revoked: true, .. }
+                )
+            )));
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn is_superseded_by_a_request_of_a_promoted_site_but_not_of_one_that_hands_over() {
     run_sites(
         |_| {},
         |sites| {
             sites.set_link_cut(true);
             for (epoch, expected) in [(2, SiteRole::Primary), (3, SiteRole::Superseded)] {
-                let request = RecordRequest { epoch, is_copying: false, after_version: None };
+                let request = RecordRequest {
+                    epoch,
+                    is_copying: false,
+                    after_version: None,
+                    needs_confirmation: false,
+                };
                 let answer = |node: &Node| node.answer_record_request(request, Vec::new());
                 call_node(&mut sites.sites[0], (0, None), answer);
                 sites.run_for(SECOND)?;
@@ -130,7 +262,11 @@ fn reports_no_lag_after_an_election_until_the_primary_site_has_answered() {
 fn has_every_entry_that_is_older_than_its_lag_although_its_source_is_cut_off() {
     for (host, delay_ms) in REPLICAS.into_iter().flat_map(|host| [(host, 100), (host, 180)]) {
         run_sites(
-            |_| {},
+            // The source then trusts its leader's last message for 200 ms.
+            |plan| {
+                (plan.replica, plan.detector.failure_timeout) =
+                    (Default::default(), Duration::from_secs(1))
+            },
             |sites| {
                 let others =
                     Vec::from_iter((0..sites.sites[0].nodes.len()).filter(|&it| it != host));
@@ -140,6 +276,7 @@ fn has_every_entry_that_is_older_than_its_lag_although_its_source_is_cut_off() {
                     |node: &Node| node.find_partition(PARTITION).unwrap().group.get_commit_index();
                 let mut commits = Vec::new();
                 for _ in 0..delay_ms / 5 {
+                    sites.sites[0].start_fault(&Fault::Overload { member: 0, request_count: 1 });
                     sites.run_for(5 * MILLISECOND)?;
                     let site = &mut sites.sites[0];
                     let indexes = REPLICAS

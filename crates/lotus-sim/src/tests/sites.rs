@@ -127,7 +127,7 @@ fn serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promoti
 }
 
 /// Starts a switchover from site 0, which cannot complete until the link is repaired.
-fn seal_first_site(sites: &mut Sites) -> Verdict {
+pub(super) fn seal_first_site(sites: &mut Sites) -> Verdict {
     sites.set_link_cut(true);
     let successor = sites.sites[1].plan.cluster_id.0;
     sites.submit_change(0, SiteChange::Switchover { epoch: 1, successor })?;
@@ -501,7 +501,12 @@ fn answers_with_the_records_of_many_changes_in_one_round_trip() {
                 sites.run_for(300 * MILLISECOND)?;
             }
             let answer = |node: &Node| {
-                let request = RecordRequest { epoch: 1, is_copying: true, after_version: Some(0) };
+                let request = RecordRequest {
+                    epoch: 1,
+                    is_copying: true,
+                    after_version: Some(0),
+                    needs_confirmation: false,
+                };
                 let mut response = node.answer_record_request(request, Vec::new());
                 while node.continue_record_response(&mut response) {}
                 response.is_complete

@@ -75,7 +75,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             write_waits(&mut output, status.partitions.iter())?;
             let following = super::standby::describe_following_partitions(&status);
-            following.iter().try_for_each(|text| writeln!(output, "{text}"))?;
+            let waiting = super::standby::describe_waiting_nodes(&status);
+            following.iter().chain(&waiting).try_for_each(|text| writeln!(output, "{text}"))?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             let directory = arguments.directory.display();
             let stopped_groups = status.iterate_groups().filter(|group| group.leader.is_none());

@@ -453,10 +453,7 @@ pub(super) fn report_change(
     check_login_firms(config, changes, target.timeout)
         .context("the change is committed, but a login may be refused")?;
     if changes.iter().any(may_withdraw_access) {
-        wait_for_standby_copy(config, version, target.timeout).context(
-            "the change is in effect on this site, but is not confirmed on the standby site, whose \
-             promotion would undo it; repeat this command once that site follows, or after a promotion",
-        )?;
+        wait_for_standby_copy(config, Some(version), target.timeout)?;
     }
     if !nodes.is_empty() {
         eprintln!(

@@ -120,7 +120,12 @@ fn restart_nodes(
         if !restart_node(&cluster.config, node, command, command_id)? {
             return Ok(index);
         }
+        let config = cluster.config.clone();
         wait_until(cluster, timeout_seconds, |status| {
+            if status.iterate_answers().any(|(_, answer)| answer.is_waiting_for_site) {
+                lotus_admin::SiteView::fetch(&config)?.relay_confirmation(&config)?;
+                bail!("a node waits for the other site's answer, or for `lotus standby resume`");
+            }
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
             ensure!(is_new, "node {id} has not restarted");
             check_readiness(status, stalls, id, Stage::AfterStart)

@@ -4,6 +4,7 @@ use super::nodes::open_cluster;
 use super::restart::{self, run_node_command};
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::SiteView;
 use lotus_admin::{NodeAdministration, NodeSecrets, find_other_directory, load_cluster_config};
 use lotus_config::{ClusterConfig, ConfigError, RotatingSecret};
 use lotus_node::SiteRole;
@@ -105,10 +106,16 @@ impl Arguments {
 /// site rotates first, because the standby's requests then stay valid.
 fn find_other_secret(cluster: &NodeAdministration, is_retiring: bool) -> Result<Option<Secret>> {
     let Some(role) = cluster.status.find_site_role() else { return Ok(None) };
+    // A superseded site copies nothing more, and `standby rejoin` gives it the current secret.
+    if SiteView::fetch(&cluster.config)?.has_superseded_peer() {
+        return Ok(None);
+    }
     let other = find_other_directory(&cluster.config).and_then(|path| load_cluster_config(&path));
     let other = other.context("both sites' directories must be on this machine")?.admin_secret;
     let own = &cluster.config.admin_secret;
-    let secret = Some(other.current).filter(|&secret| secret != own.current);
+    // The other site may be a whole rotation ahead, and then needs none of this site's old secret.
+    let is_ahead = is_retiring && own.previous.is_some() && other.previous == Some(own.current);
+    let secret = Some(other.current).filter(|&secret| secret != own.current && !is_ahead);
     ensure!(
         role == SiteRole::Primary || is_retiring || secret.is_some() || own.is_rotating(),
         "rotate the secrets of the primary site first"

@@ -193,12 +193,18 @@ fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments)
         logins.update_login_hashes(&config)?;
     }
     store_current_nodes(&config)?;
+    // An earlier run may have committed a revocation that is no difference any more.
+    let wait_for_revocations = || lotus_admin::wait_for_standby_copy(&config, None, target.timeout);
     if changes.is_empty() {
+        drop(lock);
+        wait_for_revocations()?;
         return print_result(text, summary);
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
+    lotus_admin::wait_for_reference_version(&config, version, target.timeout)?;
+    wait_for_revocations()?;
     report_change(target, &config, (version, &changes), notice)
 }
 

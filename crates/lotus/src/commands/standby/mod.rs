@@ -5,7 +5,9 @@ mod create;
 mod rejoin;
 mod status;
 
-pub(super) use status::{describe_following_partitions, describe_idle_site};
+pub(super) use status::{
+    describe_following_partitions, describe_idle_site, describe_waiting_nodes,
+};
 
 use super::UsageError;
 use crate::output::{open_text_output, print_json, run_with_progress};

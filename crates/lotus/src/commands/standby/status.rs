@@ -33,6 +33,15 @@ pub fn describe_following_partitions(status: &ClusterStatus) -> Option<String> {
     })
 }
 
+/// Names the nodes that wait for the other site, if the others do not.
+pub fn describe_waiting_nodes(status: &ClusterStatus) -> Option<String> {
+    let waiting = status.iterate_answers().filter(|(_, answer)| answer.is_waiting_for_site);
+    let ids = Vec::from_iter(waiting.map(|(node, _)| node.id));
+    (!ids.is_empty() && !status.is_waiting_for_site()).then(|| {
+        format!("Nodes {ids:?} wait for the other site's answer, or for `lotus standby resume`.")
+    })
+}
+
 /// Completes "It is" for a site whose role keeps it from trading.
 pub fn describe_idle_site(status: &ClusterStatus) -> Option<&'static str> {
     match status.find_site_role()? {

@@ -146,6 +146,11 @@ fn claims_hold_through_a_switchover_and_three_losses_of_a_site() {
     let lost = record.buy_share("west");
     record.sites.kill_site("west");
     assert!(record.sites.0.run_command("up --dir east --detach").contains("standby resume"));
+    let config = load_cluster_config(&record.sites.0.get_path("east")).unwrap();
+    let client = lotus_admin::AdminClient::for_cluster(&config, config.nodes[0].admin_address);
+    let query = serde_json::json!({ "day_number": 0, "after_index": 0 });
+    let error = client.post_json::<Value>("/stream/0", &query).unwrap_err();
+    assert!(format!("{error:#}").contains("this site does not trade"), "{error:#}");
     let promotion = "standby promote --dir east --primary-is-stopped";
     record.sites.0.assert_failure(promotion, 1, "add --supersede");
     record.sites.0.run_command("standby resume --dir east --other-was-not-promoted");
@@ -160,12 +165,32 @@ fn claims_hold_through_a_switchover_and_three_losses_of_a_site() {
 }
 
 #[test]
-fn keeps_the_orders_of_a_restored_firm_when_the_primary_site_supersedes_the_other() {
+fn repeats_no_reversed_revocation_or_delisting_when_the_primary_site_supersedes_the_other() {
     let sites = Sites::start(1);
     let run = |arguments: &str| sites.0.run_command(arguments);
-    run("admin revoke-firm 1 --dir east");
-    run("admin restore-firm 1 --dir east");
-    run(&format!("order --dir east --session 1 new sell AAPL 7 100 --tif gtc {RETRIES}"));
+    for command in [
+        "revoke-firm 1",
+        "restore-firm 1",
+        "revoke-login 2",
+        "replace-secret 2 --secret-file new.secret",
+        "delist-instrument MSFT",
+        "list-instrument MSFT --tick-size 0.01 --lot-size 1",
+        "resume MSFT --auction 0",
+    ] {
+        run(&format!("admin {command} --dir east"));
+    }
+    for (session, symbol) in [(1, "AAPL"), (2, "AAPL"), (4, "MSFT")] {
+        run(&format!(
+            "order --dir east --session {session} new sell {symbol} 7 100 --tif gtc {RETRIES}"
+        ));
+    }
+    let list_orders = || {
+        let output: Value = serde_json::from_str(&run("admin orders --dir east --json")).unwrap();
+        let orders = output["orders"].as_array().unwrap().iter();
+        Vec::from_iter(orders.map(|order| (order["session"].clone(), order["symbol"].clone())))
+    };
+    let expected = list_orders();
+    assert_eq!(expected.len(), 3);
     sites.kill_site("west");
 
     run("standby promote --dir east --primary-is-stopped --supersede");
@@ -173,7 +198,34 @@ fn keeps_the_orders_of_a_restored_firm_when_the_primary_site_supersedes_the_othe
     run("admin phase continuous --dir east");
     // It returns once every partition has all earlier changes too.
     run("admin list-instrument NEW --tick-size 0.01 --lot-size 1 --dir east");
-    sites.buy_share("east", 1);
+    assert_eq!(list_orders(), expected);
+    assert!(!run("admin market --dir east").contains("MSFT"));
+}
+
+#[test]
+fn supersedes_a_promotion_whose_clock_was_five_minutes_ahead_of_every_other() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    sites.wait_until_synchronized("west");
+    sites.kill_site("east");
+    let config = load_cluster_config(&sites.0.get_path("west")).unwrap();
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 300_000;
+    let client = lotus_admin::AdminClient::for_cluster(&config, config.nodes[0].admin_address);
+    let change = lotus_node::SiteChange::Promote { epoch: 1, time_ms };
+    retry_until_ok(|| client.post_json::<()>("/site", &change));
+    sites.promote_site("west");
+    sites.kill_site("west");
+
+    run("up --dir east --detach");
+    run("standby promote --dir east --primary-is-stopped --supersede");
+    run("admin phase continuous --dir east");
+    let (first_trade, _) = sites.buy_share("east", 1);
+    run("up --dir west --detach");
+
+    sites.wait_for_status("west", "The site in west is superseded");
+    let (second_trade, _) = sites.buy_share("east", 2);
+    sites.kill_site("east");
+    assert_eq!(sites.list_trades("east"), [first_trade, second_trade]);
 }
 
 #[test]

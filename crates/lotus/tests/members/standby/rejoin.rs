@@ -162,6 +162,10 @@ fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_togeth
     let config = load_cluster_config(&sites.0.get_path("west")).unwrap();
     let fetch_version = || ClusterStatus::fetch(&config, TIMEOUT).get_cluster_version();
     assert_eq!(fetch_version(), Some(MIN_CLUSTER_VERSION));
+    // No peer confirms a restarted node at this version, so the command does.
+    sites.kill_site("west");
+    sites.0.run_command("admin rolling-restart --node 0 --dir east --timeout 40");
+    sites.0.run_command("up --dir west --detach");
 
     sites.0.run_command("admin upgrade finalize --dir east");
 

@@ -19,6 +19,8 @@ fn reaches_the_other_site_during_a_rotation_and_takes_a_refused_secret_for_a_run
     run("up --dir east --detach");
 
     sites.0.assert_failure("standby promote --dir west --primary-is-stopped", 1, "still runs");
+    let resumption = "standby resume --dir east --other-was-not-promoted";
+    sites.0.assert_failure(resumption, 1, "refuses this directory's admin secret");
 }
 
 #[test]
@@ -68,4 +70,46 @@ fn confirms_a_revocation_only_once_a_promotion_would_keep_it() {
     sites.kill_site("east");
     sites.promote_site("west");
     assert_refused("west");
+    // The superseded site is no standby site.
+    run("admin revoke-login 1 --dir west");
+}
+
+#[test]
+fn confirms_a_repeated_apply_files_only_once_the_standby_site_has_its_revocation() {
+    let sites = Sites::start(1);
+    sites.kill_site("west");
+    let path = sites.0.get_path("east/logins.csv");
+    let prefix = format!("{},", sites.1.session);
+    let text = std::fs::read_to_string(&path).unwrap();
+    let rows = text.split_inclusive('\n').filter(|row| !row.starts_with(&prefix));
+    std::fs::write(&path, String::from_iter(rows)).unwrap();
+    let command = "admin apply-files --confirm --dir east";
+
+    for _ in 0..2 {
+        let output = sites.0.create_command(&format!("{command} --timeout 2")).output().unwrap();
+        assert!(!output.status.success(), "{}", format_output(&output));
+    }
+
+    sites.0.run_command("up --dir west --detach");
+    sites.0.run_command(command);
+}
+
+#[test]
+fn retires_a_forgotten_secret_after_the_other_site_has_started_the_next_rotation() {
+    let sites = Sites::start_primary("--partitions 1 --set leader_return_delay=100ms");
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    let load_secret = |name| load_cluster_config(&sites.0.get_path(name)).unwrap().admin_secret;
+    sites.start_standby();
+    ["east", "west"].iter().for_each(|name| _ = run(&format!("down --dir {name}")));
+    sites.rotate_admin_secret("east", true);
+    load_secret("west").add_next(Some(load_secret("east").current)).unwrap();
+    load_secret("west").switch_to_next().unwrap();
+    sites.rotate_admin_secret("east", false);
+    run("up --dir west --detach");
+    run("up --dir east --detach");
+    sites.wait_until_synchronized("west");
+
+    run("admin rotate-secrets --retire --dir west");
+
+    assert!(!load_secret("west").is_rotating());
 }

@@ -151,14 +151,16 @@ async fn query_stream(
 ) -> Result<Response, ApiError> {
     let read_state = move |node: &Node| {
         (
-            node.find_site_role(),
+            node.find_site_role().is_none_or(|role| role == SiteRole::Primary)
+                && !node.is_waiting_for_site(),
             node.is_partition_trading(partition),
             node.capture_history(partition),
         )
     };
-    let (role, is_trading, history) = api.execute_on_partition(partition, read_state).await?;
-    // A standby site can fall behind without limit, and a superseded one has trades that are void.
-    if role.is_some_and(|role| role != SiteRole::Primary) {
+    let (is_primary, is_trading, history) = api.execute_on_partition(partition, read_state).await?;
+    // A standby site can fall behind without limit, and a superseded one has trades that are void. A
+    // site that waits at its start may be superseded.
+    if !is_primary {
         let message = "this site does not trade; list the admin addresses of the primary site too";
         return Err((StatusCode::SERVICE_UNAVAILABLE, message.to_owned()));
     }

@@ -2,13 +2,13 @@
 
 use super::{Answer, Api, ApiError};
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lotus_admin::{list_peer_nodes, merge_nodes};
 use lotus_config::ClusterConfig;
-use lotus_node::{EntryRequest, EntryResponse, Node, SiteChange, SiteStatus};
+use lotus_node::{EntryRequest, EntryResponse, Node, RecordRequest, SiteChange, SiteStatus};
 use lotus_partition::{MirrorBatch, MirrorRefusal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +18,10 @@ use std::time::{Duration, Instant};
 /// An answer starts no further step after this long. A step reads no more than all earlier ones, so
 /// the answer precedes the requester's timeout however slow the disk is.
 const READ_TIME_LIMIT: Duration = Duration::from_millis(250);
+/// Stands for [`RecordRequest::needs_confirmation`].
+pub(super) const CONFIRMATION_QUERY: &str = "confirm";
+/// Without a quorum the node still answers in time, because its record may supersede the requester.
+const BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
 const FIRST_STEP_BYTE_COUNT: usize = 128 << 10;
 const MAX_STEP_BYTE_COUNT: usize = MirrorBatch::MAX_BYTE_COUNT / 4;
 
@@ -35,6 +39,7 @@ async fn get_status(State(api): State<Api>) -> Answer<SiteStatus> {
     let statuses = api.execute_on_shards(|_, node| node.get_site_status()).await?;
     let merged = statuses.into_iter().reduce(|mut merged, status| {
         merged.partitions.extend(status.partitions);
+        merged.copied_versions.extend(status.copied_versions);
         merged.trading_count += status.trading_count;
         merged
     });
@@ -65,14 +70,25 @@ fn encode_response(response: &impl Serialize) -> Vec<u8> {
 async fn answer_record_request(
     State(api): State<Api>,
     Extension(config): Config,
+    RawQuery(query): RawQuery,
     body: Bytes,
 ) -> Result<Vec<u8>, ApiError> {
-    let (request, start) = (decode_request(&body)?, Instant::now());
+    let needs_confirmation = query.as_deref() == Some(CONFIRMATION_QUERY);
+    let request = RecordRequest { needs_confirmation, ..decode_request(&body)? };
+    let start = Instant::now();
+    let is_current = match api
+        .execute(move |running| running.node.submit_read_barrier(request))
+        .await?
+    {
+        Some(barrier) => matches!(tokio::time::timeout(BARRIER_TIMEOUT, barrier).await, Ok(Ok(_))),
+        None => true,
+    };
     let response = api.execute(move |running| {
         let nodes = merge_nodes(&config, &running.node.get_control().get_layout());
         running.node.answer_record_request(request, list_peer_nodes(&nodes))
     });
     let (mut has_more, mut response) = (true, response.await?);
+    response.is_current &= is_current;
     while has_more && start.elapsed() < READ_TIME_LIMIT {
         (has_more, response) = api
             .execute(move |running| {

@@ -3,7 +3,7 @@
 //! One thread waits for the site to get a record. It then starts one for the records, and one for
 //! each following partition that this node leads. Each has one request in flight.
 
-use super::site::change_site;
+use super::site::{CONFIRMATION_QUERY, change_site};
 use super::{Api, ApiError};
 use anyhow::Context;
 use axum::Json;
@@ -157,10 +157,14 @@ async fn exchange_records(api: Api, mut link: SiteLink) {
         let mut next_time = Instant::now() + REQUEST_INTERVAL;
         if let Ok(Some((request, peer))) =
             api.execute(|running| running.node.create_record_request()).await
-            && (request.is_copying || Instant::now() >= next_role_time)
+            && (request.is_copying
+                || request.needs_confirmation
+                || Instant::now() >= next_role_time)
             && let Some(node) = selector.select_node(&peer)
         {
-            let result = link.call::<RecordResponse>(node.admin_address, "/site/records", &request);
+            let query = if request.needs_confirmation { CONFIRMATION_QUERY } else { "" };
+            let path = format!("/site/records?{query}");
+            let result = link.call::<RecordResponse>(node.admin_address, &path, &request);
             if !result.as_ref().is_ok_and(|response| response.is_current) {
                 selector.record_failure();
             }
@@ -169,7 +173,8 @@ async fn exchange_records(api: Api, mut link: SiteLink) {
             {
                 tracing::warn!("a node of the other site does not answer: {error:#}");
             }
-            if let Ok(response) = result {
+            if let Ok(mut response) = result {
+                response.request = request;
                 next_role_time = Instant::now() + ROLE_INTERVAL;
                 if commit_records(&api, response).await == Ok(true) {
                     next_time = Instant::now();
