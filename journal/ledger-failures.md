@@ -7,8 +7,6 @@ One valid order [hung a partition for good](bugs/fill_or_kill_hangs_partition_fo
 |---|---|---|
 | A panic in the ledger or its sink | `catch_unwind` around each slice, which returns the command's position | A rebuild. A second failure there stops the replica |
 | An entry that cannot be decoded, or a panic of the rebuild | the rebuild's result | The replica stops |
-| Steps without end | over 2^20 steps without output, and more than the estimated snapshot has bytes | A panic |
-| One step without end | a watchdog thread sees 20 s of the thread's CPU time in it | The process executes itself again, with that replica stopped |
 | Any other crash loop | over 50 starts of the applier in 5 s | The replica stops for 5 s |
 | A replay of applied entries fails | the job's result | The job is repeated, and trading continues |
 
@@ -20,10 +18,23 @@ every restart tries again, which is how that release takes over.
 - **Skipping the command,** as after a book's panic. Outside a book it may be a kill switch or an end of day, and no instrument confines the damage.
 - **Deciding an outcome from the number of steps.** Caches make it differ between replicas.
 - **A limit inside `charge_reductions`.** It adds a comparison to every request, and misses a loop that charges nothing.
-- **Wall time for the watchdog.** Rebuilds run at a low priority, and a paused process would look hung.
-- **An abort, with a note in machine memory.** A node without a service manager would stay down. An `exec` keeps the process id, and passes the note in its environment.
 
-The watchdog's cost: if the step runs on a scheduler thread, the node serves nothing for those 20 s.
+## Removed: a step limit and a watchdog
+
+Both were built to stop a replica whose command never ends. The first panicked after 2^20 steps without output, if those were more than the estimated snapshot has bytes.
+The second saw 20 s of a thread's CPU time in one step, and executed the process again with that replica stopped.
+[A valid command exceeded the first](bugs/quote_protection_stops_all_replicas.md) in the first independent test. Every replica runs that command, so a wrong guess ends the partition for good,
+whereas a long command only delays it. No rule was found that is right by construction:
+
+| Rule | Why not |
+|---|---|
+| A larger bound, from sessions times instruments | Every present and future continuation needs its own proof, and a mistake is a permanent outage |
+| Progress is a new command position | Preparations repeat one position for as many steps as a book is deep |
+| Progress is a charged reduction | The known endless loop charged them. Valid steps sort, copy and grow tables without charging |
+| A state that repeats | The continuation and the books' caches have no digest, and a loop that counts never repeats |
+| CPU time of one step | A halt withdraws all of an instrument's quotes in one step, and a credit update visits every account. Neither the venue's size nor the machine's speed has a bound |
+
+So [an endless command hangs its partition](bugs/endless_command_hangs_partition.md), as in 0.4.0. The tests of released logs and of preparations bound the steps instead, where a wrong bound costs only a failed test.
 
 ## Upgrading a partition that hangs
 

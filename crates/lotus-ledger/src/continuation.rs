@@ -5,7 +5,6 @@
 
 use super::day_end::DayEnd;
 use super::itch::Restatement;
-use super::look_ahead::LogOffset;
 use super::protection::{JobSteps, MassStatus, Sweep};
 use super::quotes::{QuoteSteps, Withdrawal};
 use super::restrictions::VenuePass;
@@ -49,19 +48,16 @@ impl Ledger {
     pub(super) fn continue_command(
         &mut self,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-        offset: LogOffset,
         should_yield: &impl Fn() -> bool,
     ) -> Result<(), ApplyError> {
         let Some(mut continuation) = self.continuation.take() else { return Ok(()) };
-        loop {
-            self.count_step(offset, step.books.get_pool());
-            if self.apply_step(&mut continuation, step)? {
-                return Ok(());
-            } else if should_yield() {
+        while !self.apply_step(&mut continuation, step)? {
+            if should_yield() {
                 *self.continuation = Some(continuation);
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     }
 
     /// Returns whether `continuation` is complete. It may then have set another.

@@ -106,13 +106,13 @@ impl Ledger {
                     };
                 }
                 charge_reductions(1);
-                let offset = (index, cursor.read_length);
                 if self.continuation.is_some() {
-                    self.continue_command(step, offset, &should_yield)?;
+                    self.continue_command(step, &should_yield)?;
                     self.withdraw_triggered_quotes(step);
                     self.activate_triggered_stops();
                     continue;
                 }
+                let offset = (index, cursor.read_length);
                 look_ahead.prepare_command(offset, &get_entry, self, step.books);
                 self.apply_next_command(&mut commands, step)?;
                 cursor.read_length = data.len() - commands.len();

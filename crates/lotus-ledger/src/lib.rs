@@ -40,7 +40,6 @@ mod session_map;
 mod sessions;
 mod site;
 mod snapshot;
-mod step_limit;
 mod stops;
 mod symbol_table;
 #[cfg(test)]
@@ -101,7 +100,7 @@ pub enum ApplyError {
     /// The book panicked. None of that command's output was released.
     #[error("the book failed on command {} of entry {}", .0.offset, .0.index)]
     BookFailed(CommandPosition),
-    /// The ledger or its sink panicked, or the command does not end.
+    /// The ledger or its sink panicked.
     #[error("the ledger failed on command {} of entry {}", .0.offset, .0.index)]
     LedgerFailed(CommandPosition),
     /// The log skips or renumbers a command that this ledger has applied.
@@ -188,8 +187,6 @@ pub struct Ledger {
     pub site: Box<SiteState>,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
-    #[serde(skip)]
-    step_counter: step_limit::StepCounter,
     #[serde(skip)]
     log_cursor: entries::LogCursor,
     /// Whether a resting order may have been entered for a firm that its session has left.

@@ -15,6 +15,7 @@ mod order_lifetimes;
 mod preparations;
 mod renumbered_breaks;
 mod risk_controls;
+mod silent_commands;
 mod stops;
 mod sweep_positions;
 mod used_request_ids;

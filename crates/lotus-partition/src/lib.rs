@@ -44,7 +44,6 @@ mod status;
 #[cfg(test)]
 mod testing;
 mod trace;
-mod watchdog;
 
 pub use applier::Applier;
 pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests};
@@ -65,7 +64,6 @@ pub use publication::{
 };
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 pub use trace::{OrderState, OrderTrace, TraceFilter};
-pub use watchdog::{LedgerStall, LedgerWatchdog};
 
 use instrument::Owners;
 use leader::sequencer::Sequencer;
@@ -74,7 +72,7 @@ use lotus_options::{RulesParser, VenueOptions};
 use lotus_replication::{Group, Replicas};
 use lotus_runtime::{
     Address, Class, Counter, CounterFamily, ProcessHandle, ProcessOptions, Restart, Strategy,
-    Supervisor, SupervisorOptions, System, Time,
+    Supervisor, SupervisorOptions, System,
 };
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
@@ -225,11 +223,6 @@ impl Partition {
             failures: Default::default(),
             mirror: Default::default(),
         });
-        if let Some(LedgerStall { entry_index, .. }) = watchdog::find_earlier_stall(id) {
-            let cause =
-                format!("the ledger did not return from entry {entry_index} or a later one");
-            partition.record_stop(cause, Time::MAX);
-        }
         partition.group.subscribe(partition.applier.get_waker());
         let shared = partition.clone();
         supervisor.start_child(&partition.sequencer, Restart::Permanent, move || {

@@ -9,7 +9,6 @@ use super::snapshots::Snapshotter;
 use crate::applier::digests::DigestCheck;
 use crate::history::{DaySummary, History, LogView, Rebuilt, Ring};
 use crate::recording::{OutputBatch, Recording};
-use crate::watchdog::ApplyGuard;
 use lotus_book::OrderPool;
 use lotus_frames::{DeclineReason, Downstream};
 use lotus_ledger::{
@@ -149,9 +148,8 @@ impl PartitionState {
             |index| entries.get_data(index).filter(|_| index <= commit_index),
             || system.should_yield(),
         );
-        let guard = ApplyGuard::new(partition.id, ledger.applied_index + 1);
         let slice_end = ledger.apply_entries(get_entry, &mut books, &mut sink, should_yield)?;
-        drop((entries, guard));
+        drop(entries);
         let progress = match slice_end {
             SliceEnd::EndOfInput if ledger.applied_index >= commit_index => Progress::CaughtUp,
             SliceEnd::EndOfInput => Progress::Trimmed,

@@ -47,7 +47,8 @@ pub(crate) struct LogView {
     pub tolerates_damage: bool,
     pub archived_index: u64,
     pub tail: Vec<Entry>,
-    pub rebuild_owner: Option<super::rebuild::RebuildOwner>,
+    /// In a rebuild's job, it expires when nobody awaits the result.
+    pub rebuild_interest: Option<std::sync::Weak<()>>,
 }
 
 impl LogView {
@@ -59,7 +60,7 @@ impl LogView {
             tolerates_damage: true,
             archived_index,
             tail,
-            rebuild_owner: None,
+            rebuild_interest: None,
         }
     }
 

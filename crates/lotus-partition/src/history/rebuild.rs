@@ -6,14 +6,12 @@ use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
 use crate::Partition;
 use crate::recording::Recorder;
 use crate::snapshots::{SnapshotSchedule, store_snapshot};
-use crate::watchdog::ApplyGuard;
-use lotus_journal::Entry;
-use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
+use lotus_ledger::{Amendments, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_runtime::{Job, JobPanic, JobQueue};
-use lotus_types::{FeedMessage, PartitionId};
+use lotus_types::FeedMessage;
 use std::ops::ControlFlow;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 /// A partition's state, ready to be handed to its processes.
 pub(crate) struct Rebuilt {
@@ -30,19 +28,11 @@ pub(crate) struct RebuildJob {
     _interest: Arc<()>,
 }
 
-/// What the job of a [`RebuildJob`] knows about its owner.
-#[derive(Clone)]
-pub(crate) struct RebuildOwner {
-    partition: PartitionId,
-    interest: Weak<()>,
-}
-
 impl RebuildJob {
     /// Computes the state at the end of `log`, from `previous` if there is one.
     pub fn spawn(partition: &Partition, mut log: LogView, previous: Option<Box<Rebuilt>>) -> Self {
         let (&Partition { id, options, hash_seed, .. }, interest) = (partition, Arc::new(()));
-        log.rebuild_owner =
-            Some(RebuildOwner { partition: id, interest: Arc::downgrade(&interest) });
+        log.rebuild_interest = Some(Arc::downgrade(&interest));
         let rebuild = move || {
             (!log.is_abandoned()).then(|| match previous {
                 Some(previous) => continue_rebuild(*previous, &log, &options, hash_seed),
@@ -61,22 +51,7 @@ impl RebuildJob {
 impl LogView {
     /// Returns whether it belongs to a rebuild whose result nobody awaits.
     fn is_abandoned(&self) -> bool {
-        self.rebuild_owner.as_ref().is_some_and(|owner| owner.interest.strong_count() == 0)
-    }
-
-    /// Applies the next `entry`. The watchdog observes that in a rebuild.
-    pub(super) fn apply_entry(
-        &self,
-        Replay { ledger, books }: &mut Replay,
-        entry: &Entry,
-        sink: &mut impl OutputSink,
-    ) -> Result<(), ApplyError> {
-        let guard =
-            self.rebuild_owner.as_ref().map(|it| ApplyGuard::new(it.partition, entry.index));
-        ledger.apply_entry_slice(entry.index, &entry.data, books, sink, || {
-            guard.iter().for_each(ApplyGuard::count_step);
-            false
-        })
+        self.rebuild_interest.as_ref().is_some_and(|interest| interest.strong_count() == 0)
     }
 }
 
@@ -151,14 +126,15 @@ pub(crate) fn continue_rebuild(
     {
         // One pass, because a second would halve the rate at which a slow disk gains on the log.
         log.visit_entries(*indexes.start(), |entry| {
+            let Replay { ledger, books } = &mut replay;
             // A command that fails may have a skip record, which only a full rebuild looks for.
             if is_amendment(entry)
                 || log.is_abandoned()
-                || log.apply_entry(&mut replay, entry, &mut rings).is_err()
+                || ledger.apply_entry(entry.index, &entry.data, books, &mut rings).is_err()
             {
                 return Ok(ControlFlow::Break(()));
             }
-            schedule.pass_entry(&replay.ledger, &replay.books.pool);
+            schedule.pass_entry(ledger, &books.pool);
             is_complete = entry.index == *indexes.end();
             Ok(ControlFlow::Continue(()))
         })?;
@@ -200,7 +176,7 @@ mod tests {
     #[test]
     fn ends_an_abandoned_rebuild_after_its_current_entry() {
         let mut log = TestLog::new().get_history().log;
-        log.rebuild_owner = Some(RebuildOwner { partition: PartitionId(0), interest: Weak::new() });
+        log.rebuild_interest = Some(std::sync::Weak::new());
 
         let rebuilt = rebuild_partition(&log, &VenueOptions::default(), 1).unwrap();
 

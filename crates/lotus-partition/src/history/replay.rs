@@ -132,7 +132,7 @@ pub(crate) fn apply_log<S: OutputSink>(
     mut should_continue: impl FnMut(&Replay, &mut S) -> Result<bool, HistoryError>,
 ) -> Result<(), HistoryError> {
     log.visit_entries(replay.ledger.applied_index + 1, |entry| {
-        log.apply_entry(replay, entry, sink)?;
+        replay.ledger.apply_entry(entry.index, &entry.data, &mut replay.books, sink)?;
         Ok(match should_continue(replay, sink)? {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),

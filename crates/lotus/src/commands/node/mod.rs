@@ -2,7 +2,6 @@
 
 mod admin;
 mod exit_timer;
-mod ledger_watchdog;
 pub(super) mod logging;
 mod options;
 mod removal_timer;
@@ -113,7 +112,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
-    ledger_watchdog::start_watchdog()?;
     let mut running = start_node(&config, node_id, driver_options, (thread_count, &cpus))?;
     let request_latency = running.get_system().get_metrics().register_stage("admin_request");
     let restart_process = restart::prepare_restart()?;

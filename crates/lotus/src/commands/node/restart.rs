@@ -8,13 +8,10 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::mpsc;
 
-/// Names the partitions that the watchdog has stopped. Any other restart tries them again.
-pub const STALLS_VARIABLE: &str = "LOTUS_LEDGER_STALLS";
-
-pub fn create_command() -> Result<Command> {
+fn create_command() -> Result<Command> {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(arguments.next().context("the command line is empty")?);
-    command.args(arguments).env_remove(STALLS_VARIABLE);
+    command.args(arguments);
     Ok(command)
 }
 
