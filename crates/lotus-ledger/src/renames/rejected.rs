@@ -96,6 +96,10 @@ impl Ledger {
         else {
             return Ok(());
         };
+        // A quote gets its id without a report that would end the alias.
+        if replace.action.names_quote_id() {
+            return Ok(());
+        }
         let [is_live, is_duplicate] = step.read_book(replace.instrument, |book| {
             [order_id, new_order_id].map(|id| book.contains_order(session, id))
         })?;

@@ -599,3 +599,19 @@ fn refuses_the_cancel_of_an_earlier_connections_failed_replace_while_its_order_l
         assert_eq!(actual, [false, is_refused], "{actions:?}");
     }
 }
+
+#[test]
+fn keeps_no_alias_of_a_replace_that_names_the_id_of_a_quote() {
+    let (order_id, new_order_id) = (OrderId(1), OrderId::BID_QUOTE);
+    let (side, price, quantity) = (Buy, Price(5), Quantity(1));
+    let is_refused = run_in_versions_4_and_5(|venue| {
+        venue.enter_order(1, (Buy, 5, 1));
+        let replace = Action::Replace { order_id, new_order_id, side, price, quantity };
+        venue.send_request(1, replace, None);
+        venue.log_in(1, DisconnectPolicy::KeepOrders);
+        let report_count = venue.output.reports.len();
+        venue.send_request(1, Action::Cancel { order_id: new_order_id, side }, None);
+        venue.output.reports.len() == report_count
+    });
+    assert_eq!(is_refused, [false, false]);
+}
