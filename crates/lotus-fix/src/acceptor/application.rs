@@ -2,7 +2,7 @@
 
 use super::checkpoint::{Checkpoint, Confirmation};
 use super::copies::SubmittedRequests;
-use super::daily_restart::DailyRestart;
+use super::daily_restart::{DailyRestart, get_max_skipped_number};
 use super::held_responses::HeldResponses;
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
@@ -74,6 +74,9 @@ pub(super) struct Application {
     /// Whether the member's `Logout` has followed a gap, whose gap fill can cover a `Reject`.
     may_miss_reject: bool,
     pub daily_restart: DailyRestart,
+    /// A resent request up to this number may be of an earlier date, and have succeeded without a
+    /// report in the replay. It is therefore not recorded as an alias.
+    pub max_skipped_number: u32,
     pub unlisted_names: UnlistedNames,
     request_ids: RequestIds,
     submitted_requests: SubmittedRequests,
@@ -130,6 +133,7 @@ impl Application {
             max_confirmed_numbers: Vec::new(),
             may_miss_reject: false,
             daily_restart: DailyRestart::new(&checkpoint, &logon),
+            max_skipped_number: get_max_skipped_number(&checkpoint, &logon),
             unlisted_names: UnlistedNames::default(),
             request_ids: RequestIds::new(logon.number, logon.epoch),
             submitted_requests: SubmittedRequests::default(),
@@ -408,8 +412,10 @@ impl Application {
             self.answer_resend(sender, create_resent(true, None));
         } else if number < self.logon.number {
             let request_id = RequestId(number.into());
+            let is_skipped = number <= self.max_skipped_number;
+            self.has_lost_aliases |= is_skipped && action.changes_order_id();
             let recorded = symbol
-                .filter(|_| action.get_created_order_id().is_some())
+                .filter(|_| action.get_created_order_id().is_some() && !is_skipped)
                 .map(|symbol| Request { request_id, symbol, action });
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
             self.answer_resend(sender, create_resent(false, recorded));

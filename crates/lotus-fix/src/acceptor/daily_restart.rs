@@ -29,6 +29,11 @@ impl DailyRestart {
     }
 }
 
+/// Returns a bound on the skipped messages that an earlier connection may have requested.
+pub(super) fn get_max_skipped_number(checkpoint: &Checkpoint, logon: &Logon) -> u32 {
+    if checkpoint.start_day < logon.get_day() { checkpoint.omitted_requests.number } else { 0 }
+}
+
 impl Application {
     /// Handles a request for the venue's messages from `first_number` on. If that shows a restart, the
     /// answer waits for the checkpoint, because the member will not repeat the request after it.
@@ -40,6 +45,7 @@ impl Application {
         // If the numbers have continued, a skipped request can have a report, so it is never refused.
         let skipped_requests = RequestBounds { number: number - 1, sending_time: 0 };
         self.checkpoint.omitted_requests.raise_to(skipped_requests);
+        self.max_skipped_number = get_max_skipped_number(&self.checkpoint, &self.logon);
         self.checkpoint.confirmed.inbound_number = 1;
         self.await_checkpoint();
     }

@@ -70,3 +70,25 @@ fn requests_nothing_from_an_engine_that_continues_its_numbers() {
 
     gateway.expect_messages(&["35=A|34=3"]);
 }
+
+#[test]
+fn records_no_alias_for_a_skipped_replace_which_may_have_succeeded() {
+    for is_after_failure in [false, true] {
+        let mut gateway = start_next_date();
+        gateway.log_on(&format!("34=3|{TIME}"));
+        gateway.send(&format!("35=2|34=4|7=1|16=0|{TIME}"));
+        if is_after_failure {
+            gateway.log_on("34=5|52=20270116-08:00:00.001");
+        }
+        gateway.complete_replay(0);
+
+        resend_order(&mut gateway, 1);
+        let replace = create_order(2, "o2").replace("35=D", "35=G|41=o1");
+        gateway.send(&format!("{replace}|{TIME}|43=Y|122=20270116-07:59:59.000"));
+
+        assert!(gateway.take_messages().iter().any(|text| text.contains("|379=o2|")));
+        let effects = &gateway.context.effects;
+        let is_recorded = |effect: &_| matches!(effect, lotus_fix::Effect::RecordResend(..));
+        assert!(!effects.iter().any(is_recorded), "{effects:?}");
+    }
+}

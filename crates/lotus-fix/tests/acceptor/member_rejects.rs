@@ -64,3 +64,15 @@ fn confirms_nothing_after_a_logout_whose_gap_may_hide_a_reject() {
     gateway.log_on("34=6");
     assert_eq!(gateway.get_report_number(), 0);
 }
+
+#[test]
+fn repeats_a_report_whose_business_reject_has_no_message_number() {
+    for (fields, expected) in
+        [("372=8|379=0-2-7", 1), ("379=0-2-7", 1), ("372=8|379=9-2-7", 0), ("372=9|379=b", 0)]
+    {
+        for is_late in [false, true] {
+            let actual = resume_after_reject(&format!("35=j|{fields}|380=4"), is_late);
+            assert_eq!(actual, expected, "{fields}, is_late: {is_late}");
+        }
+    }
+}
