@@ -74,4 +74,7 @@ pub enum PresenceMessage {
         /// Includes the expired ones.
         leases: Vec<(SessionId, Lease)>,
     },
+    /// The sessions and epochs of open connections that no partition has attached or refused yet.
+    /// It is sent from cluster version 5, and repeated twice per round.
+    WaitingLogins(Vec<(SessionId, u64)>),
 }

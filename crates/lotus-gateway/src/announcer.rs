@@ -20,6 +20,8 @@ const SLICE_INTERVAL: Duration = Duration::from_micros(500);
 /// After this long between two activations, a client may have closed its connection because of the
 /// stall, and may still do so for as long again.
 const LONG_STALL_MS: Milliseconds = 1000;
+/// The first cluster version with [`PresenceMessage::WaitingLogins`].
+const WAITING_LOGIN_VERSION: u16 = 5;
 
 pub(super) struct Announcer {
     gateway: Rc<Gateway>,
@@ -53,7 +55,7 @@ impl Announcer {
             self.round_cursor = Some(SessionId(0));
             self.next_round_time = now + Milliseconds::from(ROUND_INTERVAL_MS);
         }
-        let Gateway { announcements, peers, .. } = &*self.gateway;
+        let announcements = &self.gateway.announcements;
         let mut leases = announcements.take_changes(SLICE_LENGTH);
         let capacity = SLICE_LENGTH - leases.len();
         if !is_enabled {
@@ -64,13 +66,28 @@ impl Announcer {
         let has_more = leases.len() == SLICE_LENGTH;
         if !leases.is_empty() {
             leases.iter_mut().for_each(|(_, lease)| *lease = lease.shift_time(-now));
-            let mut body = Vec::new();
-            append_encoded(&mut body, &PresenceMessage::Leases(leases));
-            for node in peers.get_placement().iterate_nodes() {
-                send_frame(peers, node, FrameHeader::Presence, |frame| frame.extend(&body));
-            }
+            self.broadcast_message(&PresenceMessage::Leases(leases));
         }
         has_more
+    }
+
+    /// Sends one slice of the logins that wait for an attach, and returns whether more may remain.
+    fn announce_waiting_logins(&self, now: Milliseconds, is_enabled: bool) -> bool {
+        let Gateway { announcements, peers, .. } = &*self.gateway;
+        let (logins, has_more) = announcements.waiting_logins.take_due_logins(now, SLICE_LENGTH);
+        if is_enabled && !logins.is_empty() && peers.get_cluster_version() >= WAITING_LOGIN_VERSION
+        {
+            self.broadcast_message(&PresenceMessage::WaitingLogins(logins));
+        }
+        has_more
+    }
+
+    fn broadcast_message(&self, message: &PresenceMessage) {
+        let (peers, mut body) = (&self.gateway.peers, Vec::new());
+        append_encoded(&mut body, message);
+        for node in peers.get_placement().iterate_nodes() {
+            send_frame(peers, node, FrameHeader::Presence, |frame| frame.extend(&body));
+        }
     }
 }
 
@@ -89,7 +106,9 @@ impl Process for Announcer {
         let announcements = &self.gateway.announcements;
         announcements.set_responsive_interval(now, self.responsive_since, now + LONG_STALL_MS);
         let is_enabled = self.gateway.reference.get_protection().cancel_on_disconnect;
-        let delay = match (self.announce_leases(now, is_enabled), is_enabled) {
+        let has_more =
+            self.announce_leases(now, is_enabled) | self.announce_waiting_logins(now, is_enabled);
+        let delay = match (has_more, is_enabled) {
             (true, _) => SLICE_INTERVAL,
             (false, true) => POLL_INTERVAL,
             (false, false) => Duration::from_millis(ROUND_INTERVAL_MS.into()),

@@ -43,6 +43,7 @@ mod router;
 mod session;
 mod throttle;
 mod undelivered;
+mod waiting_logins;
 mod watchdog;
 mod window;
 

@@ -43,6 +43,8 @@ pub(super) struct Member {
     pub policy: DisconnectPolicy,
     /// `None` before the start, and for an auxiliary login.
     pub lease_guard: Option<Box<LeaseGuard>>,
+    /// `None` once a partition has attached the login, and for an auxiliary one.
+    pub waiting_login: Option<super::waiting_logins::WaitingLogin>,
     /// Whether a partition has refused the login, so that it must have no further effect.
     pub is_refused: bool,
     /// That of the last `GatewayList` sent. `None` for FIX, which lacks it and `MoveRequest`.
@@ -105,6 +107,7 @@ impl Member {
             read_lock,
             policy: DisconnectPolicy::default(),
             lease_guard: None,
+            waiting_login: Some(gateway.add_waiting_login(session, login.epoch)),
             is_refused: false,
             successor_epoch: 0,
             grant: Box::new(gateway.reference.logins.create_grant(session)),

@@ -3,6 +3,7 @@
 use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
+use super::waiting_logins::WaitingLogins;
 use lotus_access::Reference;
 use lotus_frames::{Lease, LeaseState, Milliseconds};
 use lotus_options::VenueOptions;
@@ -75,6 +76,7 @@ pub(super) struct Announcements {
     responsive_interval: Cell<(Milliseconds, Milliseconds)>,
     /// The end of the last responsive interval that ran out, and when the node resumed after it.
     last_stall: Cell<(Milliseconds, Milliseconds)>,
+    pub waiting_logins: WaitingLogins,
 }
 
 impl Announcements {
@@ -176,6 +178,7 @@ impl Drop for LeaseGuard {
 impl Member {
     /// Makes the connection count for cancel on disconnect, because a partition has attached it.
     pub fn announce_lease(&mut self) {
+        self.waiting_login = None;
         if let Some(guard) = &mut self.lease_guard
             && !std::mem::replace(&mut guard.is_announced, true)
         {
@@ -187,7 +190,10 @@ impl Member {
     /// Determines the connection's timeouts. Its login must have been accepted.
     pub fn start_lease(&mut self) {
         let timeouts = match self.policy {
-            DisconnectPolicy::Auxiliary => return,
+            DisconnectPolicy::Auxiliary => {
+                self.waiting_login = None;
+                return;
+            }
             DisconnectPolicy::CancelOrders(timeouts) => timeouts,
             // A partition keeps the previous policy until this connection has attached to it.
             DisconnectPolicy::KeepOrders => {

@@ -2,12 +2,13 @@
 //!
 //! Its sequence numbers are checked against a read of the checkpoint that fences nobody. Only a
 //! `Logon` that passes gets a [`Member`](crate::member::Member). A refused one therefore displaces
-//! no connection, attaches nowhere, stores nothing and does not count as presence.
+//! no connection, attaches nowhere, stores nothing and gets no lease.
 
 use super::{FixState, convert_disconnect, explain_logout, flush_output};
 use crate::Gateway;
 use crate::register::{Completion, Register};
 use crate::session::Session;
+use crate::waiting_logins::WaitingLogin;
 use lotus_access::{Logout, check_credentials};
 use lotus_fix::{Logon, Message, Output, StoredState};
 use lotus_ledger::{CheckpointReply, Login, RegisterKind};
@@ -30,6 +31,7 @@ pub(crate) struct PendingLogon {
     close_deadline: Option<Time>,
     token: u64,
     gateway: Rc<Gateway>,
+    _waiting_login: WaitingLogin,
 }
 
 impl PendingLogon {
@@ -127,7 +129,9 @@ impl Session {
             .borrow_mut()
             .insert((logon.session, token), context.get_address().clone());
         let close_deadline = Some(context.get_time() + CLOSE_TIMEOUT);
-        let pending = PendingLogon { register, logon, close_deadline, token, gateway };
+        let _waiting_login = gateway.add_waiting_login(logon.session, logon.epoch);
+        let pending =
+            PendingLogon { register, logon, close_deadline, token, gateway, _waiting_login };
         self.fix = Some(FixState::CheckingLogon(Box::new(pending)));
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What this node knows about each session's latest connections.
 
-use lotus_frames::{Lease, LeaseState, Milliseconds};
+use lotus_frames::{Lease, LeaseState, Milliseconds, ROUND_INTERVAL_MS};
 use lotus_ledger::Login;
 use lotus_types::SessionId;
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ pub(super) struct SessionLeases {
     highest_epoch: Option<u64>,
     /// Its key in [`Leases::checks`].
     check_time: Option<Milliseconds>,
+    /// The epoch of a login that waits for its first attach, and when that announcement expires.
+    waiting_login: (u64, Milliseconds),
 }
 
 impl SessionLeases {
@@ -36,6 +38,12 @@ impl SessionLeases {
     /// Returns whether neither `login` nor a later one has been announced.
     pub fn is_new_login(&self, login: Login) -> bool {
         Some(login.epoch) > self.highest_epoch
+    }
+
+    /// Returns whether a login that would supersede `holder` waits for its attach at `time`.
+    pub fn has_waiting_login(&self, holder: Login, time: Milliseconds) -> bool {
+        let (epoch, expiry) = self.waiting_login;
+        epoch > holder.epoch && expiry > time
     }
 
     fn merge_lease(&mut self, mut lease: Lease) {
@@ -105,6 +113,13 @@ impl Leases {
         entry.merge_lease(lease);
         let expiry = entry.get_effective_lease().map_or(0, |lease| lease.get_expiry());
         self.schedule_check(session, expiry);
+    }
+
+    pub fn merge_waiting_login(&mut self, session: SessionId, epoch: u64, now: Milliseconds) {
+        let known = &mut self.get_or_insert(session).waiting_login;
+        if epoch >= known.0 || now >= known.1 {
+            *known = (epoch, now + Milliseconds::from(ROUND_INTERVAL_MS));
+        }
     }
 
     /// Makes [`take_expired`](Self::take_expired) examine `session` at `time` or earlier.

@@ -75,8 +75,8 @@ pub(crate) struct Presence {
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
     samples: BTreeMap<PartitionId, partitions::PartitionSample>,
-    /// The last result of [`sample_partitions`](Self::sample_partitions).
-    is_stalled: bool,
+    /// When a partition that this node leads has last been slow to commit.
+    slow_commit_time: Option<Milliseconds>,
 }
 
 fn shift_leases(leases: &mut [(SessionId, Lease)], offset: Milliseconds) {
@@ -95,7 +95,7 @@ impl Presence {
             inbox: VecDeque::new(),
             watches: BTreeMap::new(),
             samples: BTreeMap::new(),
-            is_stalled: false,
+            slow_commit_time: None,
             options: options.clone(),
             system: system.clone(),
         });
@@ -149,6 +149,11 @@ impl Presence {
             .unwrap_or_else(|error| panic!("node {sender} sent a malformed frame: {error}"));
         match message {
             PresenceMessage::Leases(leases) => self.merge_leases(leases, arrival_time),
+            PresenceMessage::WaitingLogins(logins) => {
+                for (session, epoch) in logins {
+                    self.leases.merge_waiting_login(session, epoch, arrival_time);
+                }
+            }
             PresenceMessage::RequestCopy { nonce, shard, complete_since } => {
                 let complete_since = arrival_time.saturating_add(complete_since);
                 self.handle_copy_request((sender, nonce), shard, complete_since, now);
@@ -195,7 +200,6 @@ impl Presence {
         let mut groups = peers.get_placement().iterate_groups();
         let is_available = self.may_cancel_here()
             && !peers.is_isolated()
-            && !self.is_stalled
             && groups.any(|group| peers.get_leader(group).is_some());
         if self.availability.record_sample(now, is_available) {
             self.copy.restart();
@@ -226,7 +230,7 @@ impl Process for Presence {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = self.get_time();
-        self.is_stalled = self.sample_partitions(now);
+        self.sample_partitions(now);
         if self.update_availability(now) {
             self.poll_copy(now);
         }

@@ -1,6 +1,6 @@
 //! What the state of the hosted partitions means for cancel on disconnect.
 //!
-//! While none of them commits in time, no login can attach and get a lease, so that is an outage.
+//! While commits are slow, a login waits for its attach without a lease, and its session's cancel waits too.
 //! After a long time without a leader, any grace period may have ended. Such a partition accepts no
 //! request and makes no transition until its leader has proposed the cancels that are due. An isolated
 //! leader cannot know which are, so it waits if any session has protected orders.
@@ -8,15 +8,15 @@
 use super::Presence;
 use super::availability::LONG_OUTAGE_MS;
 use lotus_frames::Milliseconds;
-use lotus_ledger::Ledger;
+use lotus_ledger::{Ledger, SessionRecord};
 use lotus_transport::GroupId;
 use lotus_types::PartitionId;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-/// A commit that takes longer makes the gateways fence their streams, and send no attach meanwhile.
-const MAX_COMMIT_LATENCY_MS: Milliseconds = 500;
+/// Half the latency at which the gateways fence their streams, and send no attach meanwhile.
+const MAX_COMMIT_LATENCY_MS: Milliseconds = 250;
 
 /// The partitions whose cancels have been logged in time, as far as this node knows.
 #[derive(Clone, Default)]
@@ -68,11 +68,19 @@ impl PartitionSample {
 }
 
 impl Presence {
-    /// Updates the gate, and returns whether this node leads partitions, none of which commits in time.
-    pub(super) fn sample_partitions(&mut self, now: Milliseconds) -> bool {
+    /// Returns whether slow commits may keep a connection of `record`'s session from attaching. Otherwise
+    /// a waiting login defers nothing, because it may be refused.
+    pub(super) fn is_attach_delayed(&self, record: &SessionRecord, time: Milliseconds) -> bool {
+        self.slow_commit_time.is_some_and(|slow_time| time < slow_time + LONG_OUTAGE_MS)
+            && (self.leases.get(record.session))
+                .is_some_and(|known| known.has_waiting_login(record.get_login(), time))
+    }
+
+    /// Updates the gate and `slow_commit_time`.
+    pub(super) fn sample_partitions(&mut self, now: Milliseconds) {
         let may_cancel = self.may_cancel_here();
         let (peers, gate) = (&self.options.peers, &self.options.gate);
-        let (mut previous, mut is_stalled) = (std::mem::take(&mut self.samples), None);
+        let mut previous = std::mem::take(&mut self.samples);
         for partition in self.options.partitions.list_partitions() {
             let (id, group) = (partition.id, &partition.group);
             let mut sample = previous.remove(&id).unwrap_or_default();
@@ -90,7 +98,9 @@ impl Presence {
                 Some((leader, _)) if leader == peers.get_local_node() => {
                     sample.outage = None;
                     sample.record_log([group.get_commit_index(), group.get_last_index()], now);
-                    is_stalled = Some(is_stalled.unwrap_or(true) && sample.is_slow);
+                    if sample.is_slow {
+                        self.slow_commit_time = Some(now);
+                    }
                 }
                 Some(_) => {
                     sample = PartitionSample::default();
@@ -102,6 +112,5 @@ impl Presence {
             }
             self.samples.insert(id, sample);
         }
-        is_stalled == Some(true)
     }
 }

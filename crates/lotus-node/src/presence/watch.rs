@@ -154,6 +154,9 @@ impl Presence {
                     granted.push((session, lease));
                 }
                 Some(time) if time > cutoff_time => self.leases.schedule_check(session, time),
+                Some(_) if self.is_attach_delayed(record, cutoff_time) => {
+                    self.leases.schedule_check(session, cutoff_time + COMMAND_INTERVAL_MS);
+                }
                 Some(_) => {
                     self.leases.schedule_check(session, cutoff_time + RETRY_INTERVAL_MS);
                     sessions.push((session, record.epoch));

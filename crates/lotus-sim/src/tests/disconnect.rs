@@ -620,3 +620,27 @@ fn makes_no_transition_on_an_isolated_leader_while_a_session_has_protected_order
         Ok(())
     });
 }
+
+#[test]
+fn cancels_in_time_while_commits_are_slow() {
+    run_seeds(0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay: 600 * MILLISECOND });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        let symbol = simulation.plan.instruments[0].symbol;
+        let mut stop_time = 0;
+
+        for order_id in 1..80 {
+            let order = create_order(order_id, Side::Buy, 5);
+            simulation
+                .access_member(1, |member, context| member.send_request(symbol, order, context));
+            simulation.run_for(100 * MILLISECOND)?;
+            if order_id == 20 {
+                stop_time = stop_client(simulation);
+            }
+        }
+
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        assert_canceled(simulation, &[1], stop_time, 1000..3000)
+    });
+}
