@@ -7,12 +7,13 @@ use std::sync::Arc;
 use crate::error::IoContext;
 use crate::file_system::DirectoryLock;
 use crate::format::{FileLabel, decode_file, encode_file_header};
+use crate::location::is_location_marker;
 use crate::open_file::OpenFile;
 use crate::pacing::Pacing;
 use crate::throttle::{PIECE_SIZE, Throttle};
 use crate::{Error, FileSystem, Identity, OpenMode, Result};
 
-const TEMPORARY_SUFFIX: &str = ".tmp";
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 
 #[derive(Clone)]
 pub(crate) struct Directory {
@@ -236,7 +237,8 @@ impl Directory {
     /// Removes what interrupted calls of [`write_file`](Self::write_file) left.
     pub fn remove_temporary_files(&self) -> Result<()> {
         let names = self.list_names()?;
-        let mut temporary_names = names.iter().filter(|name| Self::is_temporary(name));
+        let mut temporary_names =
+            names.iter().filter(|name| Self::is_temporary(name) && !is_location_marker(name));
         temporary_names.try_for_each(|name| self.remove_file(name))
     }
 

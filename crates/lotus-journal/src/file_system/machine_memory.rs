@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
+use std::time::UNIX_EPOCH;
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -24,6 +25,7 @@ const ANCESTORS_NAME: &str = "ancestors";
 const RESERVED_BYTES: u64 = 8 << 20;
 const PAGE_BYTES: u64 = 4096;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
+const OVERLAYFS_MAGIC: u64 = 0x794c_7630;
 
 /// A shared handle to words that are zero at first.
 #[derive(Clone)]
@@ -107,14 +109,28 @@ fn create_user_directory() -> io::Result<()> {
     Ok(())
 }
 
-/// Returns a hash of the machine's identity and the path of `data_directory`. A reboot does not
-/// change it. A container can lack the machine id, or share that of its image.
+/// Returns the machine id, unless it is missing or has come with a container's image.
+fn read_machine_id(path: &Path) -> Option<Vec<u8>> {
+    let is_in_image = rustix::fs::statfs(path).ok()?.f_type as u64 == OVERLAYFS_MAGIC;
+    fs::read(path).ok().filter(|id| !is_in_image && !id.trim_ascii().is_empty())
+}
+
+/// Returns a hash of the machine's identity, and of the path and the inode of `data_directory`, which
+/// differs in a copy of the files. Without a machine id a reboot cannot be told from a move, so only
+/// then does it change the hash.
 pub(super) fn identify_location(data_directory: &Path) -> io::Result<String> {
     let mut hasher = blake3::Hasher::new();
-    for path in ["/etc/machine-id", "/proc/sys/kernel/hostname"] {
-        hasher.update(&fs::read(path).unwrap_or_default());
-    }
+    match read_machine_id(Path::new("/etc/machine-id")) {
+        Some(id) => hasher.update(&id),
+        None => hasher.update(OsFileSystem.read_boot_id()?.as_bytes()),
+    };
+    hasher.update(&fs::read("/proc/sys/kernel/hostname").unwrap_or_default());
     hasher.update(fs::canonicalize(data_directory)?.as_os_str().as_encoded_bytes());
+    // The device number can change in a reboot, and not every file system has a creation time.
+    let metadata = fs::metadata(data_directory)?;
+    let creation_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    hasher.update(&metadata.ino().to_le_bytes());
+    hasher.update(&creation_time.unwrap_or_default().as_nanos().to_le_bytes());
     Ok(hasher.finalize().to_hex()[..32].to_owned())
 }
 
@@ -208,6 +224,17 @@ mod tests {
         assert_eq!(swap_word(directory.path(), "a", 8), 7);
         erase_machine_memory(directory.path()).unwrap();
         assert_eq!(swap_word(directory.path(), "a", 9), 0);
+    }
+
+    #[test]
+    fn reads_no_machine_id_from_a_missing_or_empty_file() {
+        let directory = tempfile::tempdir_in(ROOT).unwrap();
+        let path = directory.path().join("machine-id");
+        assert_eq!(read_machine_id(&path), None);
+        for (text, expected) in [("\n", None), ("1f\n", Some(b"1f\n".to_vec()))] {
+            fs::write(&path, text).unwrap();
+            assert_eq!(read_machine_id(&path), expected);
+        }
     }
 
     #[test]

@@ -68,7 +68,7 @@ pub trait FileSystem: Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
     /// Returns an identifier, valid in a file name, of the machine and the path of `directory`, if
-    /// the file system can tell them apart. A reboot does not change it.
+    /// the file system can tell them apart. A reboot changes it only on a machine without an identity.
     fn identify_location(&self, _directory: &Path) -> io::Result<Option<String>> {
         Ok(None)
     }

@@ -354,6 +354,65 @@ fn resumes_a_moved_node_only_once_its_old_machine_is_erased_and_also_beside_a_cu
     cluster.run_command(resume);
 }
 
+/// The data directory of node 1 is a link to one of two copies, which stand for two machines.
+#[test]
+fn fills_an_order_once_if_a_moved_node_returns_to_its_first_machine() {
+    let cluster = Cluster::start("--nodes 3");
+    let resume = "admin resume-without --dir cluster 0 --disks-are-current";
+    let is_purchase_filled = || {
+        let purchase = "order new buy AAPL 10 100 --tif ioc --dir cluster --session 2 --json";
+        format_output(&cluster.create_command(purchase).output().unwrap()).contains("\"executed\"")
+    };
+    cluster.wait_until(ClusterStatus::is_replicated);
+    cluster.run_command("order new sell AAPL 10 100 --tif gtc --dir cluster --session 1");
+    cluster.wait_until(|status| {
+        status.iterate_groups().flat_map(|it| &it.replicas).all(|it| it.lag == Some(0))
+    });
+    let nodes = cluster.open_cluster();
+    let link = &nodes.get_config().nodes[1].data_directory;
+    let [first, second] = ["first", "second"].map(|name| cluster.get_path(name));
+    let select_machine = |path| {
+        std::fs::remove_file(link).unwrap();
+        std::os::unix::fs::symlink(path, link).unwrap();
+    };
+    nodes.kill_nodes(&[1]).unwrap();
+    std::fs::rename(link, &first).unwrap();
+    std::os::unix::fs::symlink(&first, link).unwrap();
+    nodes.start_node(1).unwrap();
+    cluster.wait_until(ClusterStatus::is_replicated);
+    // Node 0 needs a tick to learn the new lineage id.
+    std::thread::sleep(nodes.get_config().settings.election_timeout);
+    nodes.kill_nodes(&[0, 1]).unwrap();
+    lotus_testing::run_tool(std::process::Command::new("cp").arg("-a").args([&first, &second]));
+    select_machine(&second);
+    nodes.start_node(1).unwrap();
+    cluster.wait_until(|status| {
+        status.iterate_groups().all(|it| it.replicas.iter().any(|it| it.can_resume_without))
+    });
+
+    // The operator reboots the first machine only if the command demands that.
+    let output = cluster.create_command(resume).output().unwrap();
+    if format_output(&output).contains("--old-machines-are-erased") {
+        lotus_journal::erase_machine_memory(&first).unwrap();
+        cluster.run_command(&format!("{resume} --old-machines-are-erased"));
+    }
+    cluster.wait_until(|status| status.is_trading);
+    assert!(is_purchase_filled());
+    nodes.kill_nodes(&[1, 2]).unwrap();
+    select_machine(&first);
+    [0, 1].into_iter().try_for_each(|node| nodes.start_node(node)).unwrap();
+    cluster.wait_until(|status| {
+        let is_waiting =
+            |it: &lotus_admin::ReplicaSummary| it.is_blocked() && it.waiting_for == [2];
+        status.is_trading || status.iterate_groups().all(|it| it.replicas.iter().any(is_waiting))
+    });
+
+    assert!(!is_purchase_filled());
+    nodes.start_node(2).unwrap();
+    cluster.wait_until(ClusterStatus::is_replicated);
+    assert!(!is_purchase_filled());
+}
+
 #[test]
 fn resumes_after_a_crash_beside_a_dead_node_and_after_a_power_cut_on_request() {
     let cluster = Cluster::start("--nodes 3");

@@ -84,8 +84,9 @@ impl Arguments {
         match replicas.find(|replica| replica.has_moved && self.is_resumable(replica)) {
             Some(ReplicaSummary { node, .. }) if !self.old_machines_are_erased => {
                 bail!(UsageError(format!(
-                    "the data of node {node} last ran on another machine, at another path or under an \
-                     earlier release. If node {node} started from a copy there again, the absent nodes would \
+                    "the data of node {node} last ran on another machine, at another path, in another copy \
+                     or under an earlier release, or its machine has rebooted and has no /etc/machine-id \
+                     of its own. If node {node} started from a copy there again, the absent nodes would \
                      accept that as current, and acknowledged orders would be lost. Delete any such copy \
                      or reboot its machine, and then add --old-machines-are-erased"
                 )))
