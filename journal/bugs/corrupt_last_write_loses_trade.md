@@ -1,6 +1,6 @@
 # A corrupt last write passed for a torn one
 
-Status: open for a reverted sector; no fix exists
+Status: open for a reverted sector; a fix exists and is not built
 
 - **Found by** the independent test of the admitted area.
 - **Symptom.** Two nodes were killed directly after a trade, and one bit of each one's last write was inverted. The partition traded on without the trade.
@@ -10,5 +10,8 @@ Status: open for a reverted sector; no fix exists
   - Counting every dropped tail as damage was rejected: the replicas write the same entry at the same time, so one power loss would stop healthy partitions.
   - Cost: 40 bytes in each sector, so a large write grows by 8%. The frame format is unchanged. Segments of formats 1 and 2 are not checked.
 - **Second fix.** A synced sector that read as zeros still passed for an unwritten one. From format 4 on, segments are filled and padded with `0xc3`, so zeros are damage. `0xff` was rejected because erased flash reads as that. The same bytes are written as before.
-- **No fix exists for a reverted sector.** A sector that was synced under 100 ms before a crash reads as its exact earlier contents, on both nodes that have it, and no other node has the [committed position](old_disks_after_full_restart.md). The same run with a power loss just before that write has the same disks, no acknowledgement, and must trade on. No rule at a start can tell the two apart. The argument holds for any protocol: let W be the last synced writes before the acknowledgement, on whichever nodes. One run loses power just before W. The other completes W, acknowledges, loses power, and W is reverted. Both boot with the same disks and empty memory; the first must trade, and the second must wait. A second synced write only becomes the new W, and would double the disk's share of the latency.
+- **Open for a reverted sector.** A sector that was synced under 100 ms before a crash reads as its exact earlier contents, on both nodes that have it, and no other node has the [committed position](old_disks_after_full_restart.md). In the present format, the same run with a power loss just before that write has the same disks, no acknowledgement, and must trade on.
+  - A fix exists, and is not built because of its cost: store each entry twice, in different sectors of one write, which doubles the log's bytes. Against a whole reverted write it takes a second synced write, which doubles the disk's share of the latency.
+  - An earlier proof claimed that no protocol can help, because a second write only becomes the new last one. A review refuted it. Both runs then boot with the first copy, and one answer is right in both: trade on with the order, since an unacknowledged order may commit.
+  - Reverting every copy defeats that, and is [the loss to old disks](old_disks_lose_orders_unnoticed.md). The tester's script restores whole segments, so it shows that bug, and would fail with the fix too.
 - **Tests.** `reports_each_sector_of_the_last_write_that_reads_as_erased`, `reports_corruption_of_any_length_in_each_sector_of_the_last_write`, `reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment` and `reuses_no_segment_with_a_corrupt_unused_sector` in `lotus-journal`.

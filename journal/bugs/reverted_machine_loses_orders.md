@@ -10,4 +10,5 @@ Status: open, narrowed
   - Not detected: a process that runs on through the revert, as in every release, and one that starts before the clock is corrected.
   - Rejected: starting Recovery in a running replica at each step. The step can come seconds after the revert and the vote within milliseconds, and one correction of all clocks would stop every partition. Comparing with the peers' wall clocks would cover a start before the correction, but makes every restart depend on synchronized clocks; it was not built.
 - **No complete fix exists.** Take the standby S, the third node T and the leader L. In the first run, S is killed at time t, L dies at once, and S and T start. In the second, S is saved at t, commits a trade with L, and is reverted to its state and clocks at t; L dies, and S and T start. T is down throughout, and its clock can be slow by the difference. Both nodes have the same disks, memory, clocks and messages. The first run must trade, because a crashed process rejoins beside a dead node, and the second must wait. Only giving up the first, as 0.3.0 did, decides both alike.
+  - The proof needs a second fault, T's slow clock. With T's clock right the runs differ, so for a start before the correction a fix exists: the comparison of wall clocks above, which is not built.
 - **Tests.** `waits_on_a_reverted_machine_whose_wall_clock_has_been_set` and `resumes_after_a_crash_if_it_has_followed_its_leader_since_a_clock_step`. `known_issue_reverted_machine_loses_orders` is an expected failure. The tester's script only copies files, which changes no clock, so it still fails.

@@ -11,11 +11,12 @@ Status: open, narrowed
   - A restart token replaces that answer, and a stop does not wait for the journal. L could therefore send P, stop before its own sync, and resume without P. The token now requires a disk with every uncommitted entry that the replica has proposed. Cost: a leader that stops with such an entry unsynced needs all voters at its next start.
   - An override ends the argument, so A first adopts B's term and compares the fork counts.
   - A uses this only when it would otherwise discard the entries.
-- **Why a restarted A could not keep them.** In one history P commits. In another L crashes before its sync, A's disk is emptied, a new leader replaces P, and A later returns with a copy of its disk from before. After the two later disk losses, A has the same disk in both, and B has only later entries and a snapshot, which does not show the entries that produced it. So A must treat P alike in both, and keeping it invents history in the second. A fix needs B to store where each term ended in the range that it skips.
+- **Why a rebooted A could not keep them.** In one history P commits. In another L crashes before its sync, A's disk is emptied, a new leader replaces P, and A later returns with a copy of its disk from before. After the two later disk losses, A has the same disk in both, and B has only later entries and a snapshot, which does not show the entries that produced it. So A must treat P alike in both, and keeping it invents history in the second. A fix needs B to store where each term ended in the range that it skips.
 - **Failed attempts.**
   - Always waiting for the silent voter changes nothing: C returns empty and confirms nothing. It also stops a group whose dead voter was complete.
   - The majority position of overrides is no proof of a commit: a later leader had replaced it in 308 of 400,000 seeds. Restricted to logs that still contain it, it held in 100,000 seeds, but peers pass it on, so an old disk can defeat that restriction.
 - **Fix.** B's snapshot now [records every term](../snapshot-terms.md), which decides both histories. The argument above remains for sources without such a snapshot.
 - **Third fix.** A snapshot of formats 1 to 3 has no terms, and one that follows damage lacks those before it. The [term starts](many_terms_hide_deposed_requests.md) that every node gossips and stores now decide too: a committed start with the previous term P at index I proves the position (P, I − 1). Only starts of the replica's fork count, up to the source's next entry, are used, because others may be of a discarded history.
-- **No fix exists for the rest.** A has restarted, no surviving snapshot has the terms, and no reachable node has the start of the term after P, as when an earlier release wrote that history. The two histories under "Why a restarted A could not keep them" then leave the same bytes on every node, and P committed in only one. A keeps those entries in a `damaged-*` file.
+- **No fix exists after a reboot.** A's machine has rebooted, no surviving snapshot has the terms, and no reachable node has the start of the term after P, as when an earlier release wrote that history. The two histories under "Why a rebooted A could not keep them" then leave the same bytes on every node, and P committed in only one. A keeps those entries in a `damaged-*` file.
+- **After a restart of only A's process a fix exists, and is not built.** A review refuted the proof for that case, because it compares only disks. In the first history A can resume its lineage, whose record proves that its disk was never replaced; in the second it cannot. So the record could keep the irrevocable position. The expected failure uses a power loss.
 - **Tests.** `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
