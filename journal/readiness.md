@@ -18,6 +18,8 @@ Operators pace disk replacements by `GET /ready`, and load balancers route membe
 | Not ready while fewer than two peers are complete | A complete peer may lag behind the snapshot that was installed, and a follower cannot see that |
 | Chosen: not ready from a start until the gaps of that Recovery are closed, unless every replica has a gap | Only the node that was just down stays out of service, for the length of its backfill |
 
+The gap that a voter's later catch-up leaves [counts too](bugs/ready_ignores_missing_history.md), while a reachable voter can fill it.
+
 A quarter of the cluster simulation's seeds now wipe a third replica as soon as all nodes are ready, and check the history.
 
 ## The slow control replica

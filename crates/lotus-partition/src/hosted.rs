@@ -30,6 +30,9 @@ impl Partitions {
         {
             partition.group.probe_disk();
         }
+        for partition in partitions.values().filter(|partition| partition.group.is_disk_slow()) {
+            partition.group.probe_disk();
+        }
         partitions.values().any(|partition| partition.group.is_disk_hung())
     }
 

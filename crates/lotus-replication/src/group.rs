@@ -167,6 +167,11 @@ impl Group {
         self.get_consensus().get_disk_level()
     }
 
+    /// Returns [`GroupStatus::is_disk_slow`]. Only a further write ends that state.
+    pub fn is_disk_slow(&self) -> bool {
+        self.get_consensus().is_disk_slow()
+    }
+
     /// Returns whether a write has been pending for two election timeouts, or a read hangs.
     pub fn is_disk_hung(&self) -> bool {
         self.get_consensus().is_disk_hung() || self.state.archive.has_hung_read()

@@ -83,7 +83,7 @@ pub struct HistoryStatus {
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
     /// Whether it recovered as a voter with a gap that is still open, unless every other voter has
-    /// a gap too.
+    /// a gap too, or a catch-up as a voter has left one that a reachable, ready voter can fill.
     pub is_restoring: bool,
 }
 
@@ -102,6 +102,10 @@ pub struct GroupStatus {
     pub is_learner: bool,
     /// How suitable this replica is as leader.
     pub readiness: Readiness,
+    /// Whether a write has stalled, and none has completed within an election timeout since. Unlike
+    /// [`Readiness::Stalled`], it lasts between two writes.
+    #[serde(default)]
+    pub is_disk_slow: bool,
     /// The voters at the end of the log, in order of preference; none if the log is empty.
     pub voters: Vec<NodeId>,
     /// The two of `voters` that share one vote while one replaces the other.

@@ -296,10 +296,12 @@ pub fn has_working_disks(leader: &GroupStatus) -> bool {
     !is_impaired(leader.readiness) && (has_quorum || !is_affected)
 }
 
-/// Returns whether any replica of the node reports a stalled disk, which they all share.
+/// Returns whether any replica of the node reports a stalled or slow disk, which they all share.
 fn has_stalled_disk(status: &NodeStatus) -> bool {
     let mut replicas = status.partitions.iter().map(|partition| &partition.replica);
-    replicas.any(|replica| !replica.is_learner && replica.readiness == Readiness::Stalled)
+    replicas.any(|replica| {
+        !replica.is_learner && (replica.readiness == Readiness::Stalled || replica.is_disk_slow)
+    })
 }
 
 /// `nodes` is indexed by node id.

@@ -40,6 +40,9 @@ pub(super) struct Backfill {
     is_waiting: bool,
     /// Whether the archive has been incomplete since this replica recovered as a voter.
     is_restoring: bool,
+    /// The first index that a catch-up has passed while this replica was a voter, until the archive
+    /// is complete.
+    first_catch_up_index: Option<u64>,
     /// Whether the archive has yet to be told of a change of `lost_gaps`.
     have_lost_gaps_changed: bool,
     unfilled_gaps: Vec<UnfilledGap>,
@@ -134,6 +137,17 @@ impl Backfill {
         self.is_restoring = is_voter && !self.is_complete();
     }
 
+    /// Records that this replica, as a voter, catches up from `first_index`.
+    pub fn record_catch_up(&mut self, first_index: u64) {
+        self.first_catch_up_index.get_or_insert(first_index);
+    }
+
+    /// Returns whether a catch-up has left a gap in the history of a replica that was a voter already.
+    pub fn has_catch_up_gap(&self) -> bool {
+        (self.first_catch_up_index)
+            .is_some_and(|index| self.iterate_missing_ranges().any(|gap| *gap.end() >= index))
+    }
+
     /// Returns what survives a restart of the replica process.
     pub fn restart(self) -> Self {
         Self { attempt_count: 0, is_waiting: false, ..self }
@@ -146,6 +160,7 @@ impl Backfill {
             self.unfilled_gaps.retain(|gap| coverage.gaps.contains(&gap.indexes));
             (self.coverage, self.attempt_count, self.is_waiting) = (coverage, 0, false);
             self.is_restoring = was_restoring && !self.is_complete();
+            self.first_catch_up_index = self.first_catch_up_index.filter(|_| !self.is_complete());
         }
     }
 

@@ -560,6 +560,10 @@ impl Consensus {
         self.core.persistence.is_disk_hung()
     }
 
+    pub fn is_disk_slow(&self) -> bool {
+        self.core.persistence.is_disk_slow()
+    }
+
     pub fn probe_disk(&self, has_hung_read: bool) {
         self.core.persistence.request_probe(has_hung_read);
     }

@@ -74,6 +74,8 @@ pub(super) struct Persistence {
     stalled_ticks: u32,
     /// The same, whether or not the group waited.
     overdue_ticks: u32,
+    /// Whether a write has stalled, and each later one was overdue too.
+    is_disk_slow: bool,
     /// The ticks for which the last report of a hung read still counts.
     hung_read_ticks: Cell<u32>,
 }
@@ -248,6 +250,10 @@ impl Persistence {
             || self.is_backlogged(env, raft)
     }
 
+    pub fn is_disk_slow(&self) -> bool {
+        self.is_disk_slow
+    }
+
     /// Returns whether a write has been pending for twice the time that moves a leader.
     pub fn is_disk_hung(&self) -> bool {
         self.overdue_ticks >= 2 * TICKS_PER_TIMEOUT
@@ -280,6 +286,10 @@ impl Persistence {
     /// Returns the last index that the writes up to `number` have made durable.
     pub fn complete_writes(&mut self, number: u64, lineage: &Lineage) -> u64 {
         let mut durable_index = 0;
+        if self.pending_writes.front().is_some_and(|write| write.number <= number) {
+            let ticks = if self.is_disk_slow { self.overdue_ticks } else { self.stalled_ticks };
+            self.is_disk_slow = ticks >= TICKS_PER_TIMEOUT;
+        }
         while let Some(write) = self.pending_writes.pop_front_if(|w| w.number <= number) {
             lineage.record_term(write.term);
             self.durable_number = write.number;

@@ -63,6 +63,7 @@ pub fn get_status(
             && !transfers.backfill.is_restoring()
             && core.gate.get_floor().is_none_or(|floor| !floor.is_voter),
         readiness: core.peers.own_readiness,
+        is_disk_slow: core.persistence.is_disk_slow(),
         voters: core.peers.list_voters(),
         paired_voters: core.peers.sort_by_preference(core.peers.get_paired_voters()),
         committed_voters: core
@@ -112,15 +113,17 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
         missing_entry_count: gaps.map(count_entries).sum(),
         lost_entry_count: transfers.backfill.get_lost_gaps().iter().map(count_entries).sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
-        // A gap that no replica can fill must not keep the node out of service.
-        is_restoring: (transfers.backfill.is_restoring()
-            || core.peers.is_voter()
-                && transfers.backfill.iterate_missing_ranges().next().is_some())
-            && core
-                .peers
-                .iterate_voting_peers()
-                .any(|peer| peer.readiness != Readiness::Backfilling),
+        is_restoring: is_restoring(core, transfers),
     }
+}
+
+/// Returns whether a gap keeps the node out of service. Neither healing nor a gap that no replica can
+/// fill may do that.
+fn is_restoring(core: &Core, Transfers { backfill, .. }: &Transfers) -> bool {
+    let peers = || core.peers.iterate_voting_peers();
+    let is_complete = |peer: &Peer| peer.is_available() && peer.readiness == Readiness::Ready;
+    (backfill.is_restoring() && peers().any(|peer| peer.readiness != Readiness::Backfilling))
+        || (backfill.has_catch_up_gap() && peers().any(is_complete))
 }
 
 /// Returns whether this replica's disk is critical, or a quorum depends on one that is.

@@ -520,6 +520,9 @@ impl Transfers {
 
     /// Reports that an [`Effect::UpdateArchive`] has ended and that the archive ends at `last`.
     pub fn handle_archive_updated(&mut self, core: &mut Core, last: ArchiveEnd, is_complete: bool) {
+        if self.is_catching_up() && core.peers.is_voter() {
+            self.backfill.record_catch_up(core.raft.get_log().archived_index + 1);
+        }
         core.adopt_archive_end(last);
         self.pending_updates.pop_front().expect("an update is pending");
         self.unreached_snapshots.handle_update_end(is_complete);

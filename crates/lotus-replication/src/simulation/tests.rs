@@ -504,6 +504,39 @@ fn is_not_restored_while_it_backfills_after_a_catch_up_without_a_loss_of_data() 
 }
 
 #[test]
+fn is_restored_while_it_backfills_as_a_new_voter() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        (parameters.snapshot_interval, parameters.spare_count) = (200, 1);
+    });
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(1)]);
+    scenario.deliver_target(&[0, 3, 2], [0, 2, 3]);
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(3).unwrap().get_status().committed_voters.contains(&NodeId(3))
+    });
+
+    let status = scenario.get_status(3);
+
+    assert!(status.history.missing_entry_count > 0 && status.is_restored(), "{status:?}");
+}
+
+#[test]
+fn is_restored_after_a_catch_up_if_only_a_dead_peer_can_fill_its_gap() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.set_isolated(1, true);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.0.nodes[2].disk.archive.entries.remove(&1000).unwrap();
+    scenario.0.report_coverage(2);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    scenario.inject(&[Crash(0), SetCut(1, 2, false), SetCut(2, 1, false)]);
+    scenario.advance(100 * ELECTION_TIMEOUT);
+
+    for status in [1, 2].map(|node| scenario.get_status(node)) {
+        assert!(status.history.missing_entry_count > 0 && status.is_restored(), "{status:?}");
+    }
+}
+
+#[test]
 fn survives_a_second_wipe_while_the_first_replica_backfills() {
     for second_node in [0, 2] {
         let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);

@@ -2,8 +2,10 @@
 
 use crate::node_commands::{inject_link_fault, restart_with_reserve, start_venue};
 use crate::venue::*;
+use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_testing::{list_files, run_tool, wait_until};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 /// Waits until only `expected` are stoppable.
 #[track_caller]
@@ -48,6 +50,26 @@ fn notices_the_hung_disk_of_an_idle_node_unasked() {
     venue.cluster.kill_nodes(&[2]).unwrap();
 }
 
+#[test]
+fn calls_no_peer_of_a_slow_disk_stoppable_between_its_probes() {
+    let venue = start_venue(|_| {});
+    let config = venue.cluster.get_config();
+    let delay = 2 * config.settings.election_timeout;
+    venue.run_operator_command(&format!("fault slow-disk={}:node=2", delay.as_millis()), 0);
+    wait_for_stoppable_nodes(&venue, &[2]);
+
+    let start = Instant::now();
+    while start.elapsed() < 2 * (delay + Duration::from_secs(1)) {
+        let nodes = ClusterStatus::fetch(config, Duration::from_secs(5)).stoppable_nodes;
+        assert!(nodes.iter().all(|&node| node == 2), "stoppable_nodes is {nodes:?}");
+        std::thread::sleep(delay / 20);
+    }
+
+    let repair = NodeFault::SetSyncDelay { delay_us: 0 };
+    venue.cluster.get_admin_client(2).inject_fault(&repair).unwrap();
+    venue.wait_for_status(|status| status.stoppable_nodes == [0, 1, 2]);
+}
+
 /// Opening a FIFO that has no writer blocks, as a read from a hung disk does.
 #[test]
 fn notices_a_hung_read_unasked() {
@@ -68,7 +90,7 @@ fn notices_a_hung_read_unasked() {
         std::fs::remove_file(&path).unwrap();
         run_tool(Command::new("mkfifo").arg(path));
     }
-    let client = venue.cluster.get_admin_client(2).with_timeout(std::time::Duration::from_secs(1));
+    let client = venue.cluster.get_admin_client(2).with_timeout(Duration::from_secs(1));
     let query = serde_json::json!({ "max_count": 1 });
 
     let result =

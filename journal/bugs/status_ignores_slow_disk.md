@@ -1,0 +1,7 @@
+# The status called a node stoppable beside a disk that stalls at every write
+
+- **Found by:** the independent test of the replication area.
+- **Symptom:** With syncs of 0.9 s on one idle standby, most calls of `lotus status` listed all nodes as stoppable. After a healthy one was stopped, orders were refused.
+- **Cause:** A replica is `Stalled` only while a write is overdue, so between two [probes](status_ignores_idle_hung_disk.md) it was `Ready`.
+- **Fix:** A replica reports `is_disk_slow` from a stalled write until one completes within `election_timeout`, and is probed until then. The status's quorums exclude its node. Elections and placement are unchanged. So is `/ready`, which fails only while a write is overdue: if all disks were slow, the lasting state would withdraw every gateway. A disk whose syncs take between `order_deadline` and `election_timeout` still counts as working.
+- **Test:** `calls_no_peer_of_a_slow_disk_stoppable_between_its_probes`.
