@@ -43,6 +43,11 @@ pub enum NodeFault {
         /// The instrument.
         symbol: String,
     },
+    /// Stops a replica until its node restarts, as a failure of its ledger does.
+    StopReplica {
+        /// The replica's partition.
+        partition: lotus_types::PartitionId,
+    },
 }
 
 /// The delay of the traffic to one peer.

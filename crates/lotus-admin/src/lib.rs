@@ -78,9 +78,10 @@ pub use reference::{
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};
 pub use standby::{
-    PromotionOptions, PromotionResult, SiteView, check_other_site_version, find_other_directory,
-    list_peer_nodes, promote_site, read_first_site_record, release_other_site_reserves,
-    remove_standby_site, replay_losses, resume_site, switch_over, wait_for_standby_copy,
+    PromotionOptions, PromotionResult, SiteView, check_other_site_ledgers,
+    check_other_site_version, find_other_directory, list_peer_nodes, promote_site,
+    read_first_site_record, release_other_site_reserves, remove_standby_site, replay_losses,
+    resume_site, switch_over, wait_for_standby_copy,
 };
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, RelayedLink,

@@ -38,6 +38,11 @@ impl Partition {
         self.failures.borrow().stop.clone().filter(|stop| self.system.get_time() < stop.1)
     }
 
+    /// Returns whether the replica has stopped applying, after a failure or because its output differs.
+    pub fn has_stopped(&self) -> bool {
+        self.find_stop().is_some() || self.has_different_output.get()
+    }
+
     pub(crate) fn count_applier_start(&self) {
         let (now, mut failures) = (self.system.get_time(), self.failures.borrow_mut());
         failures.start_times.retain(|&time| now - time < START_PERIOD);

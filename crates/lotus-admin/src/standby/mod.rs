@@ -52,6 +52,17 @@ pub fn check_other_site_version(config: &ClusterConfig, version: u16) -> Result<
     Ok(())
 }
 
+/// Fails unless the venue's other site, if it has one, applies the log of every partition.
+pub fn check_other_site_ledgers(config: &ClusterConfig) -> Result<()> {
+    let site = SiteView::fetch(config)?;
+    if site.get_record().is_err() {
+        return Ok(());
+    }
+    let other = site.fetch_other_site(config)?;
+    ensure!(!other.has_stopped_replica, "a replica has stopped; see `lotus status` there");
+    other.check_leaders()
+}
+
 /// Fails unless the venue's other site, if it has one, can hold `replica_count` replicas of a partition.
 pub(crate) fn check_other_site_replicas(config: &ClusterConfig, replica_count: u8) -> Result<()> {
     let site = SiteView::fetch(config)?;

@@ -41,6 +41,8 @@ pub struct SiteView {
     pub(super) time_ms: u64,
     /// The nodes that wait.
     waiting_addresses: Vec<SocketAddr>,
+    /// Whether a node that has answered [has one](SiteStatus::has_stopped_replica).
+    pub(super) has_stopped_replica: bool,
     partition_count: u16,
     trading_count: usize,
     has_reference_data: bool,
@@ -126,6 +128,7 @@ impl SiteView {
             has_single_peer: statuses.clone().all(|status| get_peer(status) == get_peer(newest)),
             time_ms: statuses.clone().map(|status| status.time_ms).max().unwrap_or(0),
             waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
+            has_stopped_replica: statuses.clone().any(|status| status.has_stopped_replica),
             partition_count: config.partition_count,
             trading_count: statuses.clone().map(|status| status.trading_count).sum(),
             has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),

@@ -32,7 +32,13 @@ impl ClusterStatus {
         }
         let answers = self.iterate_answers();
         let old_nodes = answers.filter(|(_, node)| node.control.supported_versions.max < version);
+        let mut replicas = self.iterate_answers().flat_map(|(_, node)| &node.partitions);
+        let has_stopped_replica = replicas.any(|replica| replica.stop_cause.is_some());
         let step = match &Vec::from_iter(old_nodes.map(|(node, _)| node.id))[..] {
+            [] if has_stopped_replica => {
+                "A replica has stopped, so install the previous release or a repaired one"
+                    .to_owned()
+            }
             [] => "`lotus admin upgrade finalize` completes it".to_owned(),
             ids => format!("Nodes {ids:?} run the previous release"),
         };

@@ -59,6 +59,9 @@ pub struct SiteStatus {
     /// The last version that has withdrawn some access, or 0.
     #[serde(default)]
     pub withdrawal_version: u64,
+    /// Whether one of its replicas [has stopped](lotus_partition::Partition::has_stopped).
+    #[serde(default)]
+    pub has_stopped_replica: bool,
     /// The node's Unix time.
     #[serde(default)]
     pub time_ms: u64,
@@ -193,6 +196,7 @@ impl Node {
             max_version: self.control.get_status().supported_versions.max,
             has_reference_data: progress.has_completed,
             partitions: statuses.collect(),
+            has_stopped_replica: partitions.iter().any(|partition| partition.has_stopped()),
             trading_count: partitions.iter().filter(|partition| partition.is_trading()).count(),
         }
     }

@@ -320,7 +320,7 @@ impl Applier {
     }
 
     /// Stops the replica until its node restarts.
-    fn stop_applying(&mut self, cause: impl ToString) {
+    pub fn stop_applying(&mut self, cause: impl ToString) {
         self.partition.record_stop(cause, Time::MAX);
         self.start_rebuild();
     }

@@ -38,6 +38,7 @@ mod security;
 mod soup;
 mod standby;
 mod stoppable_nodes;
+mod stopped_replicas;
 mod storage;
 mod stream;
 mod tls_failover;

@@ -80,7 +80,7 @@ pub(super) fn restart_cluster(options: &Options, ids: &[u16]) -> Result<()> {
             let count = lotus_admin::run_with_restart_lease(&config, timeout, |renew_lease| {
                 restart_nodes(
                     &mut cluster,
-                    &nodes,
+                    &mut nodes,
                     command.as_deref(),
                     timeout_seconds,
                     renew_lease,
@@ -99,18 +99,20 @@ pub(super) fn restart_cluster(options: &Options, ids: &[u16]) -> Result<()> {
 }
 
 /// Returns how many of `nodes` it has restarted. That is all of them, unless it loses the lease.
+/// It moves the restarted ones to the start.
 fn restart_nodes(
     cluster: &mut NodeAdministration,
-    nodes: &[NodeConfig],
+    nodes: &mut [NodeConfig],
     command: Option<&str>,
     timeout_seconds: u64,
     renew_lease: &dyn Fn() -> Option<u64>,
 ) -> Result<usize> {
     let stalls = &StalledReplicas::default();
-    for (index, node) in nodes.iter().enumerate() {
-        let id = node.id;
-        check_redundancy(&cluster.status, id)?;
-        wait_until_stoppable(cluster, stalls, id, timeout_seconds)?;
+    for index in 0..nodes.len() {
+        check_redundancy(&cluster.status, nodes[index].id)?;
+        let offset = wait_until_stoppable(cluster, stalls, &nodes[index..], timeout_seconds)?;
+        nodes[index..=index + offset].rotate_right(1);
+        let (node, id) = (&nodes[index], nodes[index].id);
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
@@ -145,28 +147,43 @@ fn restart_nodes(
     Ok(nodes.len())
 }
 
-/// Returns once the status directly after a probe of the disks allows stopping `node`. An idle disk
-/// can start to hang during any wait, which only another probe shows.
+/// Returns the index of one of `nodes`, once the status directly after a probe of the disks allows
+/// stopping it. An idle disk can start to hang during any wait, which only another probe shows.
 fn wait_until_stoppable(
     cluster: &mut NodeAdministration,
     stalls: &StalledReplicas,
-    node: u16,
+    nodes: &[NodeConfig],
     timeout_seconds: u64,
-) -> Result<()> {
-    let check_status = |status: &ClusterStatus| {
+) -> Result<usize> {
+    let check_node = |status: &ClusterStatus, node| {
         check_readiness(status, stalls, node, Stage::BeforeStop)?;
         check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))?;
         check_quorums(status, node)
     };
+    // The first node would wait for ever for a stalled replica on a later one.
+    let select_node = |status: &ClusterStatus| {
+        check_node(status, nodes[0].id).map(|()| 0).or_else(|cause| {
+            let stalled_replicas = stalls.list_replicas(status);
+            let can_go_first = |node: &NodeConfig| {
+                stalled_replicas.iter().any(|&(_, id)| id == node.id)
+                    && check_redundancy(status, node.id).is_ok()
+                    && check_node(status, node.id).is_ok()
+            };
+            nodes.iter().position(can_go_first).ok_or(cause)
+        })
+    };
+    let mut index = 0;
     repeat_until_timeout(timeout_seconds, |get_remaining_seconds| {
         let failed_nodes = cluster.probe_disks();
-        check_peer_disks(&cluster.status, node, |peer| failed_nodes.contains(&peer))?;
-        let cause = cluster.refresh().and_then(|()| check_status(&cluster.status)).err();
-        if cause.is_some() {
-            wait_until(cluster, get_remaining_seconds(), check_status)?;
+        let result = cluster.refresh().and_then(|()| select_node(&cluster.status));
+        index = *result.as_ref().unwrap_or(&0);
+        check_peer_disks(&cluster.status, nodes[index].id, |peer| failed_nodes.contains(&peer))?;
+        if result.is_err() {
+            wait_until(cluster, get_remaining_seconds(), |status| select_node(status).map(drop))?;
         }
-        Ok(cause)
-    })
+        Ok(result.err())
+    })?;
+    Ok(index)
 }
 
 /// Repeats `attempt` while it returns a cause for that. It can ask for the remaining seconds.
@@ -298,6 +315,7 @@ fn check_readiness(
     stage: Stage,
 ) -> Result<()> {
     let stalled_replicas = stalls.list_replicas(status);
+    let has_stalled_replica = stalled_replicas.iter().any(|&(_, id)| id == node);
     let is_ready = |replica: &ReplicaSummary| {
         let may_lag = stage == Stage::BeforeStop && replica.node == node;
         let is_full = replica.node == node && status.is_disk_full(node);
@@ -313,7 +331,12 @@ fn check_readiness(
         }
         // Stalled replicas restart one at a time, and each must be repaired by that.
         let is_stalled = |node| stalled_replicas.contains(&(group.id, node));
-        let excuses_stalls = is_stalled(node) == (stage == Stage::BeforeStop);
+        let has_ready_peer = group.replicas.iter().any(|it| it.node != node && it.is_ready());
+        let excuses_stalls = match stage {
+            // Two nodes with stalled replicas of different partitions must not wait for each other.
+            Stage::BeforeStop => is_stalled(node) || has_stalled_replica && has_ready_peer,
+            Stage::AfterStart => !is_stalled(node),
+        };
         let is_ready = |replica: &ReplicaSummary| {
             let is_spare =
                 replica.state == "unreachable" && replica.node != node && !replica.is_retiring;

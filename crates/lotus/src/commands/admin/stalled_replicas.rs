@@ -19,7 +19,7 @@ type ReplicaKey = (PartitionId, u16);
 /// The incarnation of a replica's node, its applied index and its last feed message.
 type Progress = (u64, u64, u64);
 
-/// The progress of each replica that has unapplied entries, and since when it is unchanged.
+/// The progress of each replica that has stopped or has unapplied entries, and since when it is unchanged.
 #[derive(Default)]
 pub struct StalledReplicas(RefCell<BTreeMap<ReplicaKey, (Progress, Instant)>>);
 
@@ -30,7 +30,8 @@ impl StalledReplicas {
             group.replicas.iter().filter_map(|replica| {
                 let node = status.nodes.get(usize::from(replica.node))?.parsed_status.as_ref()?;
                 let view = node.partitions.iter().find(|view| view.partition == group.id)?;
-                let is_behind = view.replica.applied_index < view.replica.commit_index
+                let is_behind = (view.replica.applied_index < view.replica.commit_index
+                    || view.stop_cause.is_some())
                     && STORING_STATES.contains(&&*replica.state);
                 let progress =
                     (node.membership.incarnation, view.replica.applied_index, view.feed_number);

@@ -7,6 +7,7 @@ use lotus_admin::{ClusterStatus, Directory, NodeAdministration, ReferenceFiles};
 use lotus_config::ClusterConfig;
 use lotus_ledger::RULES_VERSION;
 use lotus_node::SiteRole;
+use lotus_partition::PartitionStatus;
 use lotus_transport::NodeState;
 use lotus_types::MAX_CLUSTER_VERSION;
 use serde_json::json;
@@ -31,13 +32,13 @@ pub enum Command {
         /// Directory of the cluster
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
-        /// How long to wait until every partition uses the new rules
+        /// How long to wait until every replica has applied its log, and then for the new rules
         #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
         timeout_seconds: u64,
     },
 }
 
-/// Fails unless every member runs a release with this command's cluster version, and applies its log.
+/// Fails unless every member runs a release with this command's cluster version, and has the leaders' output.
 fn check_releases(status: &ClusterStatus) -> Result<()> {
     ensure!(
         status.find_site_role() != Some(SiteRole::Standby)
@@ -66,6 +67,25 @@ fn check_releases(status: &ClusterStatus) -> Result<()> {
             !answer.has_different_output(),
             "the output of a replica on node {id} differs from its leader's; see `lotus status`"
         );
+    }
+    Ok(())
+}
+
+/// Fails unless every voter has applied its partition's log up to the commit index in `start`. This
+/// release may fail or hang on an entry, and only the previous one could then repair the partition.
+fn check_ledgers(status: &ClusterStatus, start: &ClusterStatus) -> Result<()> {
+    for (node, answer) in status.iterate_answers() {
+        for PartitionStatus { partition, phase, stop_cause, replica, .. } in &answer.partitions {
+            let name = format!("the replica of partition {partition} on node {}", node.id);
+            let commit_index = start.partitions[usize::from(partition.0)].commit_index;
+            if let Some(cause) = stop_cause {
+                bail!("{name} has stopped, because {cause}");
+            }
+            ensure!(
+                replica.is_learner || phase.is_running() && replica.applied_index >= commit_index,
+                "{name} has not applied the log up to entry {commit_index} with this release"
+            );
+        }
     }
     Ok(())
 }
@@ -138,6 +158,20 @@ fn print_versions(status: &ClusterStatus) -> Result<()> {
     print_result(lines.join("\n"), value)
 }
 
+/// Returns once the replicas of both sites have shown that this release applies their logs.
+fn wait_for_ledgers(cluster: &mut NodeAdministration, timeout_seconds: u64) -> Result<()> {
+    let (config, start) = (cluster.config.clone(), cluster.status.clone());
+    // The previous release cannot read such a log anyway.
+    if start.get_rules_version() >= Some(RULES_VERSION) {
+        return Ok(());
+    }
+    wait_until(cluster, timeout_seconds, |status| {
+        check_releases(status)?;
+        check_ledgers(status, &start)?;
+        lotus_admin::check_other_site_ledgers(&config).context("on the other site")
+    })
+}
+
 fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Result<()> {
     if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
         // A standby site copies its records from the primary site, which is finalized first.
@@ -150,6 +184,7 @@ fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Re
             cluster.refresh()?;
             check_releases(&cluster.status)
                 .and_then(|()| lotus_admin::check_other_site_version(&config, MAX_CLUSTER_VERSION))
+                .and_then(|()| wait_for_ledgers(&mut cluster, timeout_seconds))
                 .map_err(|error| error.context("nothing was changed"))?;
             cluster.finalize_version(MAX_CLUSTER_VERSION)
         })?;

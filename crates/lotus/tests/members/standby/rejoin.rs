@@ -148,7 +148,7 @@ fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_togeth
     let options = lotus_admin::LocalClusterOptions {
         node_count: 3,
         partition_count: Some(1),
-        settings: create_test_settings(),
+        settings: lotus_config::Settings { fault_injection: true, ..create_test_settings() },
         reference_data: Default::default(),
     };
     lotus_admin::create_cluster(&workspace.get_path("east"), &addresses, &options, |_, _| Ok(()))
@@ -162,6 +162,9 @@ fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_togeth
     let config = load_cluster_config(&sites.0.get_path("west")).unwrap();
     let fetch_version = || ClusterStatus::fetch(&config, TIMEOUT).get_cluster_version();
     assert_eq!(fetch_version(), Some(MIN_CLUSTER_VERSION));
+    crate::stopped_replicas::stop_replica(&config, 0, 0);
+    sites.0.assert_failure("admin upgrade finalize --dir east --timeout 1", 1, "has stopped");
+    sites.0.run_command("admin rolling-restart --dir west --node 0");
     // No peer confirms a restarted node at this version, so the command does.
     sites.kill_site("west");
     sites.0.run_command("admin rolling-restart --node 0 --dir east --timeout 40");

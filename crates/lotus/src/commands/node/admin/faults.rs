@@ -34,6 +34,16 @@ async fn inject_fault(
                 return Err((StatusCode::NOT_FOUND, message));
             }
         }
+        NodeFault::StopReplica { partition } => {
+            let results = api.execute_on_shards(move |_, node| {
+                let replica = node.find_partition(partition)?;
+                replica.applier.call(|it, _| it.stop_applying("a fault was injected")).ok()
+            });
+            if !results.await?.contains(&Some(())) {
+                let message = format!("this node has no replica of partition {partition}");
+                return Err((StatusCode::NOT_FOUND, message));
+            }
+        }
         fault => api.execute(|running| running.inject_io_fault(fault)).await?,
     }
     Ok(StatusCode::NO_CONTENT)
@@ -91,7 +101,9 @@ impl RunningNode {
                 self.driver.update_peer_faults(|faults| *faults = PeerFaults::default());
                 self.set_sync_delay(Duration::ZERO);
             }
-            NodeFault::CrashProcess { .. } | NodeFault::PoisonInstrument { .. } => {}
+            NodeFault::CrashProcess { .. }
+            | NodeFault::PoisonInstrument { .. }
+            | NodeFault::StopReplica { .. } => {}
         }
     }
 

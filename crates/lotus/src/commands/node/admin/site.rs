@@ -40,6 +40,7 @@ async fn get_status(State(api): State<Api>) -> Answer<SiteStatus> {
     let merged = statuses.into_iter().reduce(|mut merged, status| {
         merged.partitions.extend(status.partitions);
         merged.copied_versions.extend(status.copied_versions);
+        merged.has_stopped_replica |= status.has_stopped_replica;
         merged.trading_count += status.trading_count;
         merged
     });
