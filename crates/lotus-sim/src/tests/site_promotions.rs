@@ -4,6 +4,7 @@ use super::generations::force_every_replica;
 use super::scenarios::{PARTITION, REPLICAS, create_kill};
 use super::sites::{get_role, run_sites, seal_first_site};
 use crate::fault::{Fault, list_two_way_links};
+use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::Verdict;
 use crate::sites::{Sites, call_node};
@@ -61,31 +62,35 @@ fn confirms_a_restarted_node_through_its_peers_while_the_other_site_is_down() {
     );
 }
 
+/// A node that is cut off then keeps trusting what it has last heard, as one does after a pause.
+fn set_long_timeouts(plan: &mut Plan) {
+    plan.replica.election_timeout = Duration::from_secs(1);
+    (plan.venue.order_deadline, plan.venue.cancel_deadline) =
+        (Duration::from_secs(1), Duration::from_secs(2));
+    plan.detector.failure_timeout = Duration::from_secs(8);
+}
+
+fn create_cut(sites: &Sites, host: usize) -> Fault {
+    let others = Vec::from_iter((0..sites.sites[0].nodes.len()).filter(|&it| it != host));
+    Fault::Cut { links: list_two_way_links(&[host], &others) }
+}
+
 #[test]
-fn takes_no_confirmation_from_a_node_that_was_paused_during_the_promotion() {
-    run_sites(
-        // The resumed node then suspects no peer at once.
-        |plan| {
-            (plan.replica, plan.detector.failure_timeout) =
-                (Default::default(), Duration::from_secs(1))
-        },
-        |sites| {
-            let hosts = Vec::from_iter(0..sites.sites[0].nodes.len());
-            let (kill, pause) = (create_kill(&hosts), Fault::Pause { nodes: vec![0] });
-            sites.sites[0].start_fault(&kill);
-            sites.sites[1].start_fault(&pause);
-            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
-            sites.sites[1].start_fault(&create_kill(&hosts[1..]));
-            sites.sites[0].end_fault(&kill);
-            sites.run_for(3 * SECOND)?;
+fn takes_no_confirmation_from_a_node_that_has_missed_the_promotion() {
+    run_sites(set_long_timeouts, |sites| {
+        let hosts = Vec::from_iter(0..sites.sites[0].nodes.len());
+        let (kill, cut) = (create_kill(&hosts), create_cut(sites, 3));
+        sites.sites[0].start_fault(&kill);
+        sites.sites[1].start_fault(&cut);
+        sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+        sites.sites[1].start_fault(&create_kill(&REPLICAS));
 
-            sites.sites[1].end_fault(&pause);
-            sites.run_for(3 * SECOND)?;
+        sites.sites[0].end_fault(&kill);
+        sites.run_for(4 * SECOND)?;
 
-            assert_eq!((sites.read_site(0).2, is_waiting(sites, 0)), (0, Some(true)));
-            Ok(())
-        },
-    );
+        assert_eq!((sites.read_site(0).2, is_waiting(sites, 0)), (0, Some(true)));
+        Ok(())
+    });
 }
 
 #[test]
@@ -260,40 +265,43 @@ fn reports_no_lag_after_an_election_until_the_primary_site_has_answered() {
 
 #[test]
 fn has_every_entry_that_is_older_than_its_lag_although_its_source_is_cut_off() {
-    for (host, delay_ms) in REPLICAS.into_iter().flat_map(|host| [(host, 100), (host, 180)]) {
-        run_sites(
-            // The source then trusts its leader's last message for 200 ms.
-            |plan| {
-                (plan.replica, plan.detector.failure_timeout) =
-                    (Default::default(), Duration::from_secs(1))
-            },
-            |sites| {
-                let others =
-                    Vec::from_iter((0..sites.sites[0].nodes.len()).filter(|&it| it != host));
-                sites.sites[0]
-                    .start_fault(&Fault::Cut { links: list_two_way_links(&[host], &others) });
-                let read_commit_index =
-                    |node: &Node| node.find_partition(PARTITION).unwrap().group.get_commit_index();
-                let mut commits = Vec::new();
-                for _ in 0..delay_ms / 5 {
-                    sites.sites[0].start_fault(&Fault::Overload { member: 0, request_count: 1 });
-                    sites.run_for(5 * MILLISECOND)?;
-                    let site = &mut sites.sites[0];
-                    let indexes = REPLICAS
-                        .map(|it| call_node(site, (it, Some(PARTITION)), read_commit_index));
-                    commits.push((site.now, indexes.into_iter().flatten().max()));
-                }
-                sites.set_link_cut(true);
-                sites.run_for(SECOND)?;
+    run_sites(set_long_timeouts, |sites| {
+        sites.set_link_cut(true);
+        sites.run_for(300 * MILLISECOND)?;
+        let [leader, requester] =
+            sites.sites.each_ref().map(|it| it.find_leader(PARTITION).unwrap());
+        let source = (leader + 1) % 3;
+        sites.sites[0]
+            .start_fault(&Fault::Delay { links: vec![(leader, source)], delay: 5 * SECOND });
+        let read_commit_index =
+            |node: &Node| node.find_partition(PARTITION).unwrap().group.get_commit_index();
+        let mut commits = Vec::new();
+        for _ in 0..8 {
+            sites.sites[0].start_fault(&Fault::Overload { member: 0, request_count: 1 });
+            sites.run_for(5 * MILLISECOND)?;
+            let site = &mut sites.sites[0];
+            commits.push((site.now, call_node(site, (leader, Some(PARTITION)), read_commit_index)));
+        }
 
-                let status = sites.read_site(1).1.remove(&PARTITION).unwrap();
-                let complete_time = sites.sites[1].now - (status.lag_ms.unwrap() + 1) * MILLISECOND;
-                let copied_index = status.site.source.map(|source| source.index);
-                for (time, index) in commits.into_iter().filter(|&(time, _)| time < complete_time) {
-                    assert!(index <= copied_index, "{index:?} at {time} exceeds {copied_index:?}");
-                }
-                Ok(())
-            },
-        );
-    }
+        let (requester, source) = ((requester, Some(PARTITION)), (source, Some(PARTITION)));
+        let create_request = |node: &Node| node.create_entry_request(PARTITION).unwrap().0;
+        let request = call_node(&mut sites.sites[1], requester, create_request).unwrap();
+        let response =
+            call_node(&mut sites.sites[0], source, |node| node.answer_entry_request(request));
+        let mut batch =
+            response.unwrap().batch.and_then(|it| it.read_entries(request.max_byte_count));
+        assert_eq!(batch.as_ref().map(|it| (it.is_current, it.digest.is_some())), Ok((true, true)));
+        call_node(&mut sites.sites[1], requester, |node| {
+            while node.handle_entries(request, &mut batch) {}
+        });
+        sites.run_for(SECOND)?;
+
+        let status = sites.read_site(1).1.remove(&PARTITION).unwrap();
+        let complete_time = sites.sites[1].now - (status.lag_ms.unwrap() + 1) * MILLISECOND;
+        let copied_index = status.site.source.map(|source| source.index);
+        let (time, _) =
+            commits.iter().find(|(_, index)| *index > copied_index).expect("an entry is missing");
+        assert!(complete_time <= *time, "{status:?} at {complete_time}, but {commits:?}");
+        Ok(())
+    });
 }
