@@ -25,3 +25,24 @@ A log ends before an entry that `9a0cb64e` never finishes, because no outcome of
 
 Logs of over 150 KB were left out, except that of `purchase_at_close_stops_restarted_replicas`. So no log has over 65,536 instruments, or the large mass cancel of
 `mass_cancel_refuses_unrelated_orders`. The test covers the ledger only; the stored clusters of `crates/lotus/tests` cover the files and the commands.
+
+## What the fixes cost on the order path
+
+`2e9bac08`, which has most fixes of 0.5.0, alternated three times with `9a0cb64e` on an otherwise idle 32-core EPYC virtual machine. Steal time was at most 0.9%, and no run had a violation.
+The figure is the p99 in ms, for the opens that of the busiest second.
+
+| Load | 0.4.0 | With the fixes |
+|---|---|---|
+| steady | 4.6, 2.6, 2.9 | 2.7, 3.3, 2.6 |
+| open | 5.6, 7.3, 3.8 | 4.6, 3.8, 4.0 |
+| opening auction | 4.5, 7.1, 4.8 | 5.8, 4.5, 5.7 |
+| a zone killed | 3.2, 3.0, 2.9 | 3.3, 3.0, 3.3 |
+| a zone cut off | 3.7, 2.9, 3.8 | 3.4, 3.1, 3.5 |
+| a paused leader | 2.7, 2.3, 2.7 | 3.5, 4.1, 2.6 |
+| open beside a slow standby | 4.2, 4.0, 3.8 | 6.1, 4.0, 4.0 |
+| Runs of these within 5 ms | 18 of 21 | 18 of 21 |
+| 3 million/s on three nodes | 9.4, 5.5, 5.7 | 7.4, 7.5, 5.8 |
+| Its refusals | 0.55, 0.03, 0.05% | 0.24, 0.22, 0.47% |
+
+The ranges overlap in every row. At 3 million/s the medians are worse, 7.4 against 5.7 ms, so a small cost is possible there; three runs cannot show it. A candidate is the leader's copy of
+each entry into machine memory. One steady run with the fixes refused 0.36% without a fault, for an unknown cause.
