@@ -46,3 +46,8 @@ The figure is the p99 in ms, for the opens that of the busiest second.
 
 The ranges overlap in every row. At 3 million/s the medians are worse, 7.4 against 5.7 ms, so a small cost is possible there; three runs cannot show it. A candidate is the leader's copy of
 each entry into machine memory. One steady run with the fixes refused 0.36% without a fault, for an unknown cause.
+
+## The upgrade under load
+
+The fault check ran from `9a0cb64e` to `5e61bac0`, back, forward again and through the finalization, with six nodes, 10,000 requests/s and a deadline of 100 ms on a busy host. It found no violation in 3.6 million
+requests. That leaves one question, which needs a machine with 32 idle cores: does it also pass at the brief's size, 16 nodes and 120,000 requests/s with the 5 ms deadline?
