@@ -50,4 +50,4 @@ each entry into machine memory. One steady run with the fixes refused 0.36% with
 ## The upgrade under load
 
 The fault check ran from `9a0cb64e` to `5e61bac0`, back, forward again and through the finalization, with six nodes, 10,000 requests/s and a deadline of 100 ms on a busy host. It found no violation in 3.6 million
-requests. That leaves one question, which needs a machine with 32 idle cores: does it also pass at the brief's size, 16 nodes and 120,000 requests/s with the 5 ms deadline?
+requests. That leaves one question, which needs a machine with 32 idle cores: does it also pass at the brief's load of 120,000 requests/s, with the 5 ms deadline?

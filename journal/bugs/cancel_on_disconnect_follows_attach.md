@@ -15,3 +15,5 @@ Status: fixed
 Counting the grace period from a late attach was considered again, and rejected. The promise counts from the close, so the venue would then cancel late, and a partition that
 [returns from an outage](returning_partition_trades_disconnected_orders.md) would trade those orders. The case in which the connection is still open
 [was a bug of the venue](slow_disks_cancel_connected_sessions_orders.md).
+
+A second reader agreed, by reading, that the promise counts from the last connection. The check does not cover the extra time after a disconnect that the venue causes.

@@ -12,3 +12,5 @@
 
   Leases from the control group would let the side with its quorum take the other's *unused* credit, but that side cannot know what is unused. Consider the first run, and one in which B has accepted and traded 500 just before it stopped. A's side can tell them apart only if B has stored each order's exposure outside its own replicas before accepting it. That is a second commit for every order, and it stops every partition's limited firms when that store is down, which breaks the same promise.
 - **Test.** None passes. `does_not_use_credit_that_a_lost_history_has_given_away` and `neither_exceeds_nor_loses_credit_through_failovers_and_cuts` in `lotus-sim` show the safe side.
+
+A second reader could not refute the proof, but found the cost of narrowing overstated: credit that is fetched in chunks from a pool in the control group would free the share of a partition that the firm has never used.

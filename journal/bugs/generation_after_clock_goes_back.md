@@ -14,3 +14,5 @@ Status: open for the numbers alone; no fix exists
 - **Second fix.** [Random ids](../recovery-identity.md) beside the numbers and the terms.
 - **No fix exists for the numbers.** In one run a backup is restored once, at the clock reading T. In the other it was restored before, that cluster published numbers and was lost, and the clock has gone back to T. The new cluster has the same files, clock and random bytes in both. Whatever number it gives first, the lost cluster can have used it, because a generation's numbers rise without a bound other than their 64 bits. Only the id beside the number tells the two apart.
 - **Tests.** `known_issue_generation_after_clock_goes_back` is an expected failure. `reuses_no_number_after_the_clocks_have_gone_back` and `exceeds_the_numbers_of_a_lost_generation_that_a_gateway_knows_after_the_clocks_go_back` in `lotus-sim`. For the ids: `keeps_a_revocation_and_serves_when_a_gateway_returns_from_an_earlier_override` there, and `refuses_a_lost_position_whose_number_recurs_after_the_clock_goes_back` in `lotus-ledger`.
+
+A second reader could not refute the proof.
