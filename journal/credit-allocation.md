@@ -28,4 +28,5 @@ These were compared by reasoning.
 | Only such requests end it | Two abandoned needs of 40% each would block an order of 90% for good. So any request that lacks the share ends it after 1 s |
 | A round without a timeout | A lost message, or a peer that is down, leaves it open, and the lowest partition keeps everything. A peer that has missed a round is not awaited until it sends again |
 
-Under rules version 4, a partition whose exposure exceeds a lowered limit's part still asks every 200 ms, because nothing else keeps its peers from using the difference.
+A partition whose exposure exceeds its part of a lowered limit asks every 200 ms under all rules versions, because nothing else keeps a peer that has logged no lower limit from using the difference.
+Repeating the request only after a peer's `LimitCheck` kept such a venue silent, but [was wrong](bugs/missed_raise_lets_trades_exceed_credit.md). The scan's message budget bounds the cost.

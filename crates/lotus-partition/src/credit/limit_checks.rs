@@ -28,14 +28,18 @@ impl CheckState {
 }
 
 impl Turn<'_> {
-    /// Makes the attempts that are due. After `PAGE_LENGTH` messages it pauses for one scan.
+    /// Makes the attempts that are due. After `PAGE_LENGTH` messages it pauses for one scan, and
+    /// then resumes at `check_cursor`.
     pub(super) fn send_limit_checks(&mut self) {
         if self.now < self.state.next_check_time {
             return;
         }
         let max_message_count = self.state.sent_message_count.get() + PAGE_LENGTH as u64;
         let mut old_states = std::mem::take(&mut self.state.limit_checks);
-        for check in self.ledger.iterate_limit_checks() {
+        let (ledger, cursor) = (self.ledger, self.state.check_cursor.take().flatten());
+        let later_checks = ledger.iterate_limit_checks().skip_while(|it| it.scope < cursor);
+        let earlier_checks = ledger.iterate_limit_checks().take_while(|it| it.scope < cursor);
+        for check in later_checks.chain(earlier_checks) {
             charge_reductions(2);
             let old_state = old_states.remove(&check.scope).filter(|it| it.check == check);
             let mut state = old_state.unwrap_or_else(|| CheckState {
@@ -47,6 +51,7 @@ impl Turn<'_> {
             });
             if self.state.sent_message_count.get() >= max_message_count {
                 self.state.next_check_time = self.now + SCAN_INTERVAL;
+                self.state.check_cursor.get_or_insert(check.scope);
             } else if self.now >= state.last_attempt_time + state.interval {
                 state.last_attempt_time = self.now;
                 state.interval = FIRST_CHECK_INTERVAL.max(2 * state.interval);
@@ -72,7 +77,7 @@ impl Turn<'_> {
     pub(super) fn answer_limit_check(&mut self, peer: PartitionId, check: LimitCheck) {
         let Some(deficit_scopes) = self.ledger.list_deficits(check) else { return };
         if check.scope.is_some() && !deficit_scopes.is_empty() {
-            return deficit_scopes.into_iter().for_each(|scope| self.repeat_deficit_request(scope));
+            return;
         }
         self.send_message(peer, &deficit_scopes, CreditBody::LimitConfirmation(check));
         // The peer has just shown that it has the limit. It answers with a confirmation, or else not

@@ -70,6 +70,8 @@ struct TermState {
     synchronization: Option<Synchronization>,
     limit_checks: BTreeMap<Option<RiskScope>, CheckState>,
     next_check_time: Time,
+    /// The key of the first check that the last pass has skipped for lack of message budget.
+    check_cursor: Option<Option<RiskScope>>,
     scan_cursor: Option<RiskScope>,
     next_scan_time: Time,
     sent_message_count: Cell<u64>,

@@ -1,6 +1,7 @@
 //! Who asks for credit, and who gives how much (`journal/credit-allocation.md`).
 //!
-//! Only a refusal or a change of the ledger causes a request, so an idle venue sends nothing.
+//! Only a refusal, a change of the ledger or a deficit causes a request, so an idle venue without a
+//! deficit sends nothing.
 
 use super::need::{Need, Round};
 use super::{PAGE_LENGTH, Turn, count_partitions};
@@ -144,13 +145,6 @@ impl Turn<'_> {
         }
     }
 
-    /// Makes the scan ask again for the deficit of `scope`.
-    pub(super) fn repeat_deficit_request(&mut self, scope: RiskScope) {
-        if let Some(refill) = self.state.scopes.get_mut(&scope).and_then(|it| it.refill.as_mut()) {
-            refill.unused_share = 0;
-        }
-    }
-
     /// Asks for credit if `scope` is low on it, unless an earlier request has shown that to be futile.
     pub(super) fn refill_credit(&mut self, scope: RiskScope, exposure: u128) {
         let Some(unused_share) = self.ledger.find_unused_share(scope) else { return };
@@ -164,8 +158,8 @@ impl Turn<'_> {
         }
         let share = self.ledger.get_credit().get_share(scope);
         let is_due = |last: Refill| match unused_share {
-            // Rules version 4 lets the peers use what a lower limit has left them.
-            ..0 => unused_share < last.unused_share || self.ledger.get_rules_version() < 5,
+            // A peer that has logged no lower limit uses its whole share, and sends no `LimitCheck`.
+            ..0 => true,
             _ => {
                 exposure > last.exposure && share > last.share
                     || exposure != last.exposure && unused_share < last.unused_share / 2
