@@ -1,6 +1,6 @@
 # A cancel waited behind another firm's long command
 
-Status: fixed
+Status: open. The account below did not end it: another firm's cancel still waits behind a large mass cancel if its requester logs in again. `tests/known-issues/admitted/cancel_waits_behind_long_command.py` is expected to fail.
 
 - **Found by** the benchmarks and the independent test of the timing promises.
 - **Symptom.** A cancel waited 0.4 to 1.2 s behind a mass cancel of a million orders, or a large sweep.

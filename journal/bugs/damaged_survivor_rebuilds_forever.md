@@ -1,6 +1,6 @@
 # A forced recovery from a log that ends before its retained history never completes
 
-Status: fixed, except for an old snapshot after an earlier recovery
+Status: open. The account below did not end it: after an earlier restore or forced recovery, a forced recovery from a damaged survivor never completes if its snapshots are from 0.3.0 or earlier. `known_issue_damaged_survivor_rebuilds_forever` is expected to fail.
 
 - **Found by** the independent test of the core.
 - **Symptom.** Damage in an expired entry of the last entries file ends the only survivor's log before its start marker. After a forced recovery it stays `rebuilding`, although later snapshots are intact.

@@ -1,6 +1,6 @@
 # A cancel misses its order after a lost FIX replace that reused the id of a filled order
 
-Status: fixed
+Status: open. The account below did not end it: if a lost FIX replace reuses the `ClOrdID` of an order that another session filled, a cancel of that id gets `Overloaded` for ever. `known_issue_lost_replace_onto_filled_id_misses_cancel` is expected to fail.
 
 - **Found by** the review of [an earlier fix](resent_replace_aliases_filled_order.md), and shown in the simulator.
 - **Symptom.** The order B is filled. A replace of A with the new id B is lost, and is refused when the member resends it after a new logon. The cancel of B

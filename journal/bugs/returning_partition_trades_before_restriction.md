@@ -1,6 +1,6 @@
 # A returning partition traded before a halt or kill switch that had timed out
 
-Status: fixed
+Status: open. The account below did not end it: a firm trades although a kill switch for it waits on a node, and takes effect when that returns. `tests/known-issues/admitted/returning_partition_trades_before_restriction.py` is expected to fail.
 
 - **Found by** the review of [restrictions](../operator-command-order.md).
 - **Symptom.** A partition is down, and the control group has no quorum. `halt --all` or `kill-switch engage` times out. The partition returns

@@ -1,6 +1,6 @@
 # The upgrade keeps a deleted row that 0.1.0 had changed
 
-Status: fixed
+Status: open. The account below did not end it: a login whose row was deleted under 0.1.0 stays active if the venue has passed through 0.3.0. `tests/known-issues/admitted/upgrade_keeps_deleted_rows.py` is expected to fail.
 
 - **Found by:** the independent test of the operations area.
 - **Symptom:** Under 0.1.0 a login got a new secret, and an instrument a new tick size. Their rows were deleted, and after the

@@ -1,0 +1,35 @@
+"""A login whose row was deleted under 0.1.0 stays active if the venue has passed through 0.3.0.
+
+Promise: 0.3.0 listed this as a known security hole, and 0.4.0 no longer does. Its changelog allows
+an upgrade with or without the releases in between.
+Trigger: the repository's cluster of 0.1.0, in which session 3 got a new secret and then lost its
+row, runs on the previous release and then on this one. `--control` upgrades directly.
+Cause: only the first import after 0.1.0 suspends a stored record without a row
+(journal/bugs/upgrade_keeps_deleted_rows.md).
+Optional: it needs the binary of release 0.3.0 in LOTUS_030.
+"""
+
+import os
+import signal
+import subprocess
+import time
+
+from support.cluster import LOTUS, Cluster, require_condition, run_case
+
+
+def check_case(directory, is_control):
+    cluster = Cluster(directory)
+    cluster.directory.mkdir(0o700)
+    path = "crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"
+    archive = os.path.join(os.environ["LOTUS_SOURCE"], path)
+    subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", cluster.directory], check=True)
+    for cluster.binary in [LOTUS] if is_control else [os.environ["LOTUS_030"], LOTUS]:
+        cluster.kill_nodes(signal_number=signal.SIGTERM)
+        cluster.start_nodes()
+        time.sleep(3)
+    rows = [row for row in cluster.run_command("admin logins").stdout.split() if row[:2] == "3,"]
+    require_condition(rows, "session 3 is unknown")
+    return "active" not in rows[0], "session 3 is suspended", f"`admin logins` has {rows[0]}"
+
+
+run_case(check_case)
