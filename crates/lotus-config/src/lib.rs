@@ -41,9 +41,9 @@ pub use logins::{
 };
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
-    Firm, ReferenceData, ReferencePrices, check_totals_row, describe_ignored_columns, escape_cell,
-    read_firms, read_instruments, read_venue_instruments, remove_instruments, update_firms,
-    update_instruments,
+    Firm, ReferenceData, ReferencePrices, check_ignored_columns, check_totals_row,
+    describe_ignored_columns, escape_cell, read_firms, read_instruments, read_venue_instruments,
+    remove_instruments, update_firms, update_instruments,
 };
 pub use removed_settings::RemovedSetting;
 pub use retention_upgrade::PendingRetention;

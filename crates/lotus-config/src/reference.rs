@@ -185,14 +185,21 @@ fn format_firm(Firm { id, name, is_revoked }: &Firm) -> [String; 3] {
 /// Returns a warning for each of the instruments, firms and logins files, in that order, that has
 /// columns without an effect. Reading an invalid file reports its error.
 pub fn describe_ignored_columns(paths: [Option<&Path>; 3]) -> Vec<String> {
+    open_tables(paths).filter_map(|table| table.describe_ignored_columns()).collect()
+}
+
+/// Fails if one of the files of [`describe_ignored_columns`] appears to misspell an optional column.
+/// Only commands that take new files check this, so that stored ones stay readable.
+pub fn check_ignored_columns(paths: [Option<&Path>; 3]) -> Result<(), ConfigError> {
+    open_tables(paths).try_for_each(|table| table.check_ignored_columns())
+}
+
+fn open_tables(paths: [Option<&Path>; 3]) -> impl Iterator<Item = TableReader> {
     let tables: [(&[_], _); 3] =
         [(&INSTRUMENT_COLUMNS, 3), (&FIRM_COLUMNS, 2), (&crate::logins::COLUMNS, 2)];
-    let warnings = paths.into_iter().zip(tables).filter_map(|(path, (columns, required_count))| {
-        TableReader::open_with_optional(path?, columns, required_count)
-            .ok()?
-            .describe_ignored_columns()
-    });
-    warnings.collect()
+    paths.into_iter().zip(tables).filter_map(|(path, (columns, required_count))| {
+        TableReader::open_with_optional(path?, columns, required_count).ok()
+    })
 }
 
 /// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.

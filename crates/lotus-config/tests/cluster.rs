@@ -322,12 +322,29 @@ fn tells_to_save_a_workbook_as_csv() {
 }
 
 #[test]
-#[should_panic(expected = "the column has no effect")]
-fn known_issue_unknown_columns_are_ignored() {
+fn refuses_only_columns_that_resemble_a_missing_optional_one() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, "symbol,tick_size,lot_size,ref_price\nACME,0.01,1,20.00\n").unwrap();
+    let (instruments, firms, logins) = (0, 1, 2);
+    for (table, header, expected) in [
+        (instruments, "symbol,tick_size,lot_size,ref_price", Some("reference_price")),
+        (instruments, "symbol,tick_size,lot_size,Referance Pirce", Some("reference_price")),
+        (instruments, "symbol,tick_size,lot_size,ref_price,reference_price", None),
+        (instruments, "symbol,tick_size,lot_size,ref,price,strike_price,currency,isin", None),
+        (firms, "firm,name,revoked", Some("is_revoked")),
+        (firms, "firm,name,id,notes,is_active", None),
+        (logins, "session,firm,secret,role", Some("roles")),
+        (logins, "session,firm,secret,group", Some("risk_group")),
+        (logins, "session,firm,secret,notes,owner,desk", None),
+    ] {
+        fs::write(&file, format!("{header}\n")).unwrap();
+        let mut paths = [None; 3];
+        paths[table] = Some(file.path());
 
-    let result = lotus_config::read_instruments(file.path());
+        let error = lotus_config::check_ignored_columns(paths).err().map(|error| error.to_string());
 
-    assert!(!result.is_ok_and(|(_, prices)| prices.is_empty()), "the column has no effect");
+        assert_eq!(error.is_some(), expected.is_some(), "{header}: {error:?}");
+        if let Some((error, column)) = error.zip(expected) {
+            assert!(error.contains(&format!("rename it to {column},")), "{error}");
+        }
+    }
 }

@@ -85,6 +85,12 @@ impl ReferenceFiles {
         )
     }
 
+    /// Fails if one of the files appears to misspell an optional column.
+    pub fn check_ignored_columns(config: &ClusterConfig) -> Result<()> {
+        let paths = list_paths(config);
+        Ok(lotus_config::check_ignored_columns(paths.each_ref().map(|path| Some(&**path)))?)
+    }
+
     fn load_logins(
         &mut self,
         config: &ClusterConfig,

@@ -99,6 +99,21 @@ impl TableReader {
         (!ignored_names.is_empty()).then(|| warning.to_string())
     }
 
+    /// Fails if an ignored column resembles an optional one that the header lacks.
+    pub(crate) fn check_ignored_columns(&self) -> Result<(), ConfigError> {
+        let Header { ignored_names, columns, line, .. } = &self.header;
+        for &(column, _) in columns.iter().filter(|&&(_, index)| index == ABSENT_INDEX) {
+            if let Some(name) = ignored_names.iter().find(|name| is_similar_name(name, column)) {
+                let cause = format!(
+                    "the column {name:?} would have no effect; rename it to {column}, or add an \
+                     empty column {column} if it means something else"
+                );
+                return Err(ConfigError::new(&self.path, cause).with_line(*line));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the next row that is not empty, or `None` at the end of the file.
     pub fn read_row(&mut self) -> Result<Option<Row<'_>>, ConfigError> {
         while self.records.read_record().map_err(|cause| Row(self).create_error(cause))? {
@@ -278,4 +293,13 @@ fn find_header(
 /// Makes `Tick Size`, `tick-size` and `tickSize` equal.
 fn normalize_name(name: &[u8]) -> Vec<u8> {
     name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase).collect()
+}
+
+/// Returns whether `name` is `column` with about one typing error in five letters, or shortened to
+/// no less than half of its letters.
+fn is_similar_name(name: &str, column: &str) -> bool {
+    let [name, column] = [name, column].map(|text| normalize_name(text.as_bytes()));
+    let distance = strsim::generic_damerau_levenshtein(&name, &column);
+    let is_shortened = name.len() + distance == column.len() && distance <= name.len();
+    is_shortened || distance <= column.len() / 5
 }

@@ -135,6 +135,7 @@ impl CreationArguments {
         create_secret: fn() -> Secret,
     ) -> Result<ReferenceData> {
         let paths = [&self.instruments, &self.firms, &self.logins].map(Option::as_deref);
+        lotus_config::check_ignored_columns(paths)?;
         crate::output::print_warnings(lotus_config::describe_ignored_columns(paths));
         if let Some(path) = &self.instruments {
             let existing = std::mem::take(&mut data.instruments);

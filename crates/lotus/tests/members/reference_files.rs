@@ -249,10 +249,25 @@ fn imports_no_files_with_a_login_that_has_no_secret() {
 }
 
 #[test]
+fn refuses_a_misspelled_optional_column_in_a_new_file() {
+    let venue = Venue::start();
+    let instruments = "symbol,tick_size,lot_size,ref_price\nAAPL,0.01,1,9\n";
+    edit_file(&venue, "instruments.csv", |_| instruments.to_owned());
+    let mut init = create_command(
+        "init --dir new --host 127.0.0.1,127.0.0.1,127.0.0.1 --instruments instruments.csv",
+    );
+
+    let [_, init_output] = capture_output(init.current_dir(&venue.directory), 1);
+
+    for output in [init_output, venue.run_operator_command("admin apply-files --confirm", 1)] {
+        assert!(output.contains(r#""ref_price" would have no effect; rename it"#), "{output}");
+    }
+}
+
+#[test]
 fn names_the_ignored_columns_of_every_file() {
     let venue = Venue::start();
-    let instruments =
-        "Listings\n;symbol;tick_size;ref_price;lot_size;Price Band\n0;AAPL;0,01;9;1;5\n";
+    let instruments = "Listings\n;symbol;tick_size;strike;lot_size;Price Band\n0;AAPL;0,01;9;1;5\n";
     edit_file(&venue, "instruments.csv", |_| instruments.to_owned());
     edit_file(&venue, "firms.csv", |text| text.replacen('\n', ",max_order_quantity\n", 1));
     edit_file(&venue, "logins.csv", |text| text.replacen('\n', ",revoked\n", 1));
@@ -265,7 +280,7 @@ fn names_the_ignored_columns_of_every_file() {
 
     for output in [init_output, venue.run_operator_command("admin apply-files", 0)] {
         for expected in [
-            r#"instruments.csv:2: ignoring the columns ["ref_price", "Price Band"]; only symbol, "#,
+            r#"instruments.csv:2: ignoring the columns ["strike", "Price Band"]; only symbol, "#,
             r#"firms.csv:1: ignoring the columns ["max_order_quantity"]"#,
             r#"logins.csv:1: ignoring the columns ["revoked"]"#,
         ] {

@@ -150,6 +150,7 @@ fn describe_effect(Difference { description, change }: &Difference) -> String {
 fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments) -> Result<()> {
     let lock = is_confirmed.then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
+    ReferenceFiles::check_ignored_columns(&config)?;
     let directory = Directory::fetch_with_logins(&config)?;
     let files = ReferenceFiles::load_with_new_secrets(&config, &directory)?;
     crate::output::print_warnings(ReferenceFiles::describe_ignored_columns(&config));
