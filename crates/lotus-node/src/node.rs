@@ -82,6 +82,11 @@ impl Node {
         self.dispatcher.partitions.poll_disk_hang()
     }
 
+    /// Returns whether this shard has a replica of a partition.
+    pub fn has_partitions(&self) -> bool {
+        !self.dispatcher.partitions.list_partitions().is_empty()
+    }
+
     /// Returns what the node's gateways share, if it has that role.
     pub fn get_gateway_hub(&self) -> Option<&GatewayHub> {
         self.gateway_hub.as_ref()

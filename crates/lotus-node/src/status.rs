@@ -26,6 +26,10 @@ pub struct NodeStatus {
     /// See [`SiteStatus::is_waiting`](crate::SiteStatus::is_waiting).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_waiting_for_site: bool,
+    /// Whether the last probe of the disk of a node without partitions has exceeded
+    /// `election_timeout`. The owner of the probe sets this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_probe_late: bool,
     /// The space on its disk.
     pub disk: DiskStatus,
     /// Its replicas.
@@ -94,6 +98,7 @@ impl Node {
                 .filter(|record| !record.is_only_site())
                 .map(|record| record.role),
             is_waiting_for_site: self.is_waiting_for_site(),
+            is_disk_probe_late: false,
             disk: self.journal.as_ref().expect("this is shard 0").get_disk_status(),
             partitions: Vec::new(),
             diverged_tombstones: Vec::new(),
@@ -156,7 +161,7 @@ impl NodeStatus {
         self.check_restoration()?;
         let is_stalled =
             |replica: &GroupStatus| !replica.is_learner && replica.readiness == Readiness::Stalled;
-        if self.iterate_replicas().any(is_stalled) {
+        if self.is_disk_probe_late || self.iterate_replicas().any(is_stalled) {
             Err("the disk is full or has stalled")
         } else if !self.has_reference_data {
             Err("the node is fetching the reference data")

@@ -180,7 +180,10 @@ impl ClusterStatus {
         let tolerated_failure_count =
             groups().map(|group| group.tolerated_failure_count).min().unwrap_or(0);
         let is_stoppable = |node: &&NodeReport| {
-            node.error.is_none() && groups().all(|group| group.can_spare_node(node.id))
+            node.parsed_status.as_ref().is_some_and(|status| {
+                let has_stalled_disk = partition::has_stalled_disk(status);
+                groups().all(|group| group.can_spare_node(node.id, has_stalled_disk))
+            })
         };
         let stoppable_nodes = nodes.iter().filter(is_stoppable).map(|node| node.id).collect();
         Self {

@@ -119,9 +119,12 @@ impl PartitionSummary {
     }
 
     /// Like [`has_quorum_without`](Self::has_quorum_without), but a group that survives no failure
-    /// also needs a replica that is about to return.
-    pub fn can_spare_node(&self, node: u16) -> bool {
-        let is_returning = |replica: &ReplicaSummary| replica.node == node && !replica.is_ready();
+    /// also needs a replica that is about to return. With `has_stalled_disk`, that is every replica
+    /// of `node`, although each is ready between two writes to a slow disk.
+    pub(super) fn can_spare_node(&self, node: u16, has_stalled_disk: bool) -> bool {
+        let is_returning = |replica: &ReplicaSummary| {
+            replica.node == node && (has_stalled_disk || !replica.is_ready())
+        };
         self.has_quorum_without(node)
             && (self.tolerated_failure_count > 0 || !self.replicas.iter().any(is_returning))
     }
@@ -296,12 +299,13 @@ pub fn has_working_disks(leader: &GroupStatus) -> bool {
     !is_impaired(leader.readiness) && (has_quorum || !is_affected)
 }
 
-/// Returns whether any replica of the node reports a stalled or slow disk, which they all share.
-fn has_stalled_disk(status: &NodeStatus) -> bool {
+/// Returns whether the node or any of its replicas reports a stalled or slow disk, which they all share.
+pub(super) fn has_stalled_disk(status: &NodeStatus) -> bool {
     let mut replicas = status.partitions.iter().map(|partition| &partition.replica);
-    replicas.any(|replica| {
-        !replica.is_learner && (replica.readiness == Readiness::Stalled || replica.is_disk_slow)
-    })
+    status.is_disk_probe_late
+        || replicas.any(|replica| {
+            !replica.is_learner && (replica.readiness == Readiness::Stalled || replica.is_disk_slow)
+        })
 }
 
 /// `nodes` is indexed by node id.

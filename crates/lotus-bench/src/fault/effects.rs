@@ -40,7 +40,8 @@ pub(super) struct Impairments {
     outbound: BTreeSet<u16>,
     peer_delays_us: BTreeMap<u16, u64>,
     peer_losses_ppm: BTreeMap<u16, u32>,
-    sync_delay_us: u64,
+    /// Zero differs from `None`, because it ends a delay that another program has set.
+    sync_delay_us: Option<u64>,
 }
 
 impl Impairments {
@@ -64,7 +65,7 @@ impl Impairments {
             changes.push(NodeFault::SetPeerLosses { losses: losses.collect() });
         }
         if self.sync_delay_us != previous.sync_delay_us {
-            changes.push(NodeFault::SetSyncDelay { delay_us: self.sync_delay_us });
+            changes.push(NodeFault::SetSyncDelay { delay_us: self.sync_delay_us.unwrap_or(0) });
         }
         changes
     }
@@ -97,7 +98,7 @@ pub(super) fn compute_impairments(
         if let FaultKind::SlowDisk(delay) = kind
             && fault.nodes.contains(&node)
         {
-            impairments.sync_delay_us += delay.as_micros() as u64;
+            *impairments.sync_delay_us.get_or_insert(0) += delay.as_micros() as u64;
         }
         for peer in (0..node_count).filter(|&peer| peer != node) {
             let is_affected = fault.is_affecting(node, peer);
@@ -153,6 +154,13 @@ mod tests {
         };
         assert_eq!(list_requests(&faults, 0), [create_expected([1, 2])]);
         assert_eq!(list_requests(&faults, 2), [create_expected([0, 1])]);
+    }
+
+    #[test]
+    fn sends_a_disk_delay_of_zero_to_its_target_only() {
+        let faults = [activate_fault("0:slow-disk=0:node=1", &[1])];
+        assert_eq!(list_requests(&faults, 1), [NodeFault::SetSyncDelay { delay_us: 0 }]);
+        assert_eq!(list_requests(&faults, 0), []);
     }
 
     #[test]

@@ -359,8 +359,8 @@ fn replaces_a_node_whose_disk_starts_to_hang_during_the_drain_of_another() {
     venue.assert_output("admin drain 1", 0, "Node 1 is drained");
 }
 
-#[test]
-fn refuses_a_drain_whose_only_destination_has_a_hung_disk_and_no_partition() {
+/// Returns a venue, a node with a replica of its only partition, and the node without one.
+pub(crate) fn start_venue_with_spare_node() -> (Venue, u16, u16) {
     let directory = tempfile::tempdir().unwrap();
     let options = lotus_admin::LocalClusterOptions {
         node_count: 4,
@@ -372,6 +372,12 @@ fn refuses_a_drain_whose_only_destination_has_a_hung_disk_and_no_partition() {
     let venue = Venue::open(directory);
     let replicas = venue.wait_until_replicated().partitions.remove(0).replicas;
     let (source, spare) = if replicas.iter().any(|it| it.node == 0) { (0, 3) } else { (3, 0) };
+    (venue, source, spare)
+}
+
+#[test]
+fn refuses_a_drain_whose_only_destination_has_a_hung_disk_and_no_partition() {
+    let (venue, source, spare) = start_venue_with_spare_node();
     venue.run_operator_command(&format!("fault slow-disk=600000:node={spare}"), 0);
 
     let output = venue.run_operator_command(&format!("admin drain {source} --timeout 0"), 1);

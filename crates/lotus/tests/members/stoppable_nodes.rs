@@ -1,8 +1,10 @@
 //! The nodes that `lotus status` calls safe to stop, beside faults that leave every node running.
 
-use crate::node_commands::{inject_link_fault, restart_with_reserve, start_venue};
+use crate::node_commands::{
+    inject_link_fault, restart_with_reserve, start_venue, start_venue_with_spare_node,
+};
 use crate::venue::*;
-use lotus_admin::{ClusterStatus, NodeFault};
+use lotus_admin::ClusterStatus;
 use lotus_testing::{list_files, run_tool, wait_until};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -51,22 +53,35 @@ fn notices_the_hung_disk_of_an_idle_node_unasked() {
 }
 
 #[test]
-fn calls_no_peer_of_a_slow_disk_stoppable_between_its_probes() {
+fn notices_the_hung_disk_of_a_node_without_partitions_unasked() {
+    let (venue, _, spare) = start_venue_with_spare_node();
+    let fetch_readiness = || venue.send_http(spare.into(), "GET /ready", &[]).body;
+    wait_until(|| fetch_readiness() == "ok");
+    // A replica of the control group writes its last commit index some ticks after the last entry.
+    std::thread::sleep(venue.cluster.get_config().settings.election_timeout);
+
+    venue.run_operator_command(&format!("fault slow-disk=600000:node={spare}"), 0);
+
+    wait_until(|| fetch_readiness().contains("has stalled"));
+    venue.cluster.kill_nodes(&[spare]).unwrap();
+}
+
+#[test]
+fn calls_no_node_stoppable_between_the_probes_of_a_slow_disk() {
     let venue = start_venue(|_| {});
     let config = venue.cluster.get_config();
     let delay = 2 * config.settings.election_timeout;
     venue.run_operator_command(&format!("fault slow-disk={}:node=2", delay.as_millis()), 0);
-    wait_for_stoppable_nodes(&venue, &[2]);
+    wait_for_stoppable_nodes(&venue, &[]);
 
     let start = Instant::now();
     while start.elapsed() < 2 * (delay + Duration::from_secs(1)) {
         let nodes = ClusterStatus::fetch(config, Duration::from_secs(5)).stoppable_nodes;
-        assert!(nodes.iter().all(|&node| node == 2), "stoppable_nodes is {nodes:?}");
+        assert!(nodes.is_empty(), "stoppable_nodes is {nodes:?}");
         std::thread::sleep(delay / 20);
     }
 
-    let repair = NodeFault::SetSyncDelay { delay_us: 0 };
-    venue.cluster.get_admin_client(2).inject_fault(&repair).unwrap();
+    venue.run_operator_command("fault slow-disk=0:node=2", 0);
     venue.wait_for_status(|status| status.stoppable_nodes == [0, 1, 2]);
 }
 

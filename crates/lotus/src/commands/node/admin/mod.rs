@@ -52,6 +52,7 @@ struct Api {
     allows_faults: bool,
     archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
+    is_disk_probe_late: std::sync::Arc<std::sync::atomic::AtomicBool>,
     requests: mpsc::Sender<SchedulerRequest>,
     threads: std::sync::Arc<std::sync::OnceLock<threads::ThreadHandles>>,
 }
@@ -119,11 +120,12 @@ pub(super) fn start_server(
         allows_faults,
         archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
+        is_disk_probe_late: Default::default(),
         requests,
         threads: Default::default(),
     };
     retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
-    disk_monitor::start_monitor(api.clone(), &config.settings)?;
+    disk_monitor::start_monitor(api.clone(), config, node_id)?;
     site_link::start_link(api.clone(), config)?;
     let router = Router::new()
         .merge(backup::create_routes())

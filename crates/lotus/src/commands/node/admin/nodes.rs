@@ -3,6 +3,7 @@
 //! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`,
 //! `GET /secrets`, `POST /cluster-version` and `POST /restart-lease`.
 
+use super::disk_monitor::{create_probe_file, write_probe};
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -10,7 +11,6 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lotus_admin::{LeaseRequest, NodeSecrets, SecretReport, convert_node, merge_nodes};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
-use lotus_journal::{FileSystem, OpenMode};
 use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
 use lotus_transport::NodeState;
 use lotus_types::NodeId;
@@ -173,12 +173,10 @@ async fn probe_disk(State(api): State<Api>, Extension(config): Config) -> Answer
     let (file_system, node) = api
         .execute(|running| (running.file_system.clone(), running.node.get_status([]).node))
         .await?;
-    let path = config.nodes[node.get_index()].data_directory.join("disk-probe");
+    let directory = config.nodes[node.get_index()].data_directory.clone();
     let write = tokio::task::spawn_blocking(move || {
-        let (_guard, file) = (guard, file_system.open_file(&path, OpenMode::Create)?);
-        file_system.remove_file(&path)?;
-        file.write_at(&[0], 0)?;
-        file.sync_data()
+        let (_guard, file) = (guard, create_probe_file(&*file_system, &directory)?);
+        write_probe(&*file)
     });
     write.await.map_err(create_refusal)?.map(Json).map_err(create_refusal)
 }

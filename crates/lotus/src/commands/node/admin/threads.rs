@@ -121,7 +121,9 @@ impl Api {
         for shard in 1..self.fetch_layout().await?.get_shard_count() {
             reports.push(self.execute_on_shard(shard, |_, node| node.create_shard_report()).await?);
         }
-        self.execute(|running| running.node.get_status(reports)).await
+        let status = self.execute(|running| running.node.get_status(reports)).await?;
+        let is_disk_probe_late = self.is_disk_probe_late.load(std::sync::atomic::Ordering::Relaxed);
+        Ok(NodeStatus { is_disk_probe_late, ..status })
     }
 }
 
