@@ -125,7 +125,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             while !self.prepare(&Preparation::Auction) {}
         }
         match control {
-            BookControl::SetRules(rules) => self.head.state.rules = rules,
+            BookControl::SetRules(rules) => self.store.pool.rules = rules,
             BookControl::SetPhase(phase) => {
                 let mut change = self.start_phase_change(phase);
                 self.continue_phase_change(&mut change, usize::MAX, events);

@@ -54,7 +54,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
     /// If `is_closing`, a volatility auction has the collar of the close that takes it over.
     pub fn is_outside_collar(&self, price: Price, extension_count: u8, is_closing: bool) -> bool {
-        let rules = self.head.state.rules;
+        let rules = self.store.pool.rules;
         if rules.auction_collar_bps == 0 {
             return false;
         }
@@ -145,7 +145,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let tick_size = self.head.state.instrument.tick_size.0;
         let step = if self.store.pool.rules_version >= 3 { tick_size.max(1) } else { 1 };
         let price = (self.head.state.reference_price?.0 + (step - 1) / 2) / step * step;
-        let (Price(max_price), _) = self.head.state.rules.get_order_maximums();
+        let (Price(max_price), _) = self.store.pool.rules.get_order_maximums();
         Some(Price(match self.store.pool.rules_version >= 5 {
             true => price.min(max_price / step * step).max(step),
             false => price,
@@ -157,7 +157,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let (ladders, levels) = (self.find_auction_ladders(class), &self.store.pool.levels);
         let has_market_orders =
             ladders.into_iter().flatten().any(|it| levels.find_level(it, Price(0)).is_some());
-        let (max_price, _) = self.head.state.rules.get_order_maximums();
+        let (max_price, _) = self.store.pool.rules.get_order_maximums();
         // Otherwise two market orders would trade at a distant limit, or not at all.
         let reference = (self.round_reference_price().filter(|_| has_market_orders))
             .map(|price| self.measure_cross(ladders, price.clamp(Price(1), max_price)));

@@ -47,29 +47,37 @@ pub struct BookHead {
     pub(crate) scan_length: u32,
 }
 
-/// Everything except the orders. The order of the fields is part of the book's encoding.
+/// Everything except the orders. The order of the fields is part of the book's encoding, which
+/// also has the pool's `rules`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct BookState {
+pub(crate) struct BookState<Rules = ()> {
     pub instrument: Instrument,
     pub last_sequence: Sequence,
     /// The sides can cross in every phase but `Continuous`.
     pub phase: TradingPhase,
-    pub rules: TradingRules,
+    pub rules: Rules,
     pub last_price: Option<Price>,
     pub anchor: Option<Anchor>,
     /// The last price or an operator's price, whichever is newer.
     pub reference_price: Option<Price>,
 }
 
+impl<Rules> BookState<Rules> {
+    pub fn replace_rules<New>(self, rules: New) -> BookState<New> {
+        let Self { instrument, last_sequence, phase, last_price, anchor, reference_price, .. } =
+            self;
+        BookState { instrument, last_sequence, phase, rules, last_price, anchor, reference_price }
+    }
+}
+
 impl BookHead {
-    /// Adds an empty book to `pool`, in continuous trading and with every control of
-    /// [`TradingRules`] off. It must be used with no other pool.
+    /// Adds an empty book to `pool`, in continuous trading. It must be used with no other pool.
     pub fn new(instrument: Instrument, pool: &mut OrderPool) -> Self {
         let state = BookState {
             instrument,
             last_sequence: Sequence(0),
             phase: TradingPhase::Continuous,
-            rules: TradingRules::default(),
+            rules: (),
             last_price: None,
             anchor: None,
             reference_price: None,
@@ -157,7 +165,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 
     /// Returns the rules in effect.
     pub fn get_rules(&self) -> &TradingRules {
-        &self.head.state.rules
+        &self.store.pool.rules
     }
 
     /// Returns the highest bid or the lowest offer.
@@ -220,7 +228,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         }
         // The order's price and display quantity can predate a change of tick or lot size.
         let is_reduction =
-            order.is_reduced_by(price, total_quantity) && !self.head.state.rules.is_format_1;
+            order.is_reduced_by(price, total_quantity) && !self.store.pool.rules.is_format_1;
         let keeps_price = is_reduction && price == order.price;
         self.validate_order(new_key, Some(price).filter(|_| !keeps_price), total_quantity)?;
         Ok(is_reduction)
@@ -253,7 +261,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
         };
         let Instrument { tick_size, lot_size, .. } = self.head.state.instrument;
-        let (max_price, max_quantity) = self.head.state.rules.get_order_maximums();
+        let (max_price, max_quantity) = self.store.pool.rules.get_order_maximums();
         if !is_valid(quantity.0, max_quantity.0, lot_size.0) {
             return Err(RejectReason::InvalidQuantity);
         }

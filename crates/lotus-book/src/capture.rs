@@ -54,6 +54,7 @@ pub struct PoolCapture {
     /// Whether `books` has each book that existed at the start.
     is_saved: Vec<bool>,
     books: Vec<SavedBook>,
+    rules: lotus_types::TradingRules,
 }
 
 impl PoolCapture {
@@ -87,7 +88,7 @@ impl PoolCapture {
             orders.dedup_by_key(|&mut (rank, _)| rank);
             bytes.clear();
             let restored = orders.iter().map(|(_, order)| self.restore_order(order));
-            encode_book(*state, orders.len(), restored, &mut bytes);
+            encode_book(state.replace_rules(self.rules), orders.len(), restored, &mut bytes);
             visit(&bytes);
         }
     }
@@ -157,6 +158,7 @@ impl OrderPool {
             extensions: Vec::with_capacity(self.extensions.get_slot_count()),
             is_saved: vec![false; book_count],
             books: Vec::with_capacity(book_count),
+            rules: self.rules,
         }));
     }
 

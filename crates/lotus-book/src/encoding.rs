@@ -6,7 +6,9 @@
 
 use crate::book::BookState;
 use crate::{Book, BookHead, OrderPool, RestingOrder, format1};
-use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase, append_encoded};
+use lotus_types::{
+    OrderOptions, Price, Quantity, Sequence, Side, TradingPhase, TradingRules, append_encoded,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -19,7 +21,7 @@ const MAX_SEQUENCE: Sequence = Sequence(1 << 63);
 const VALID_PRICES: RangeInclusive<Price> = Price(1)..=Price::MAX;
 
 #[derive(Serialize, Deserialize)]
-struct Header<State = BookState> {
+struct Header<State = BookState<TradingRules>> {
     state: State,
     order_count: u64,
 }
@@ -58,12 +60,13 @@ pub enum DecodeError {
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Appends the canonical encoding of the book to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        encode_book(self.head.state, self.get_order_count(), self.iterate_live_orders(), output);
+        let state = self.head.state.replace_rules(self.store.pool.rules);
+        encode_book(state, self.get_order_count(), self.iterate_live_orders(), output);
     }
 }
 
 pub(crate) fn encode_book(
-    state: BookState,
+    state: BookState<TradingRules>,
     order_count: usize,
     orders: impl Iterator<Item = RestingOrder>,
     output: &mut Vec<u8>,
@@ -95,7 +98,7 @@ impl BookHead {
                 bytes, version, pool,
             ),
             2..=SNAPSHOT_VERSION => {
-                Self::decode_layout::<BookState, RestingOrder>(bytes, version, pool)
+                Self::decode_layout::<BookState<TradingRules>, RestingOrder>(bytes, version, pool)
             }
             _ => Err(DecodeError::UnsupportedVersion(version)),
         }
@@ -107,11 +110,13 @@ impl BookHead {
         pool: &mut OrderPool,
     ) -> Result<Self, DecodeError>
     where
-        State: DeserializeOwned + Into<BookState>,
+        State: DeserializeOwned + Into<BookState<TradingRules>>,
         Order: DeserializeOwned + Into<RestingOrder>,
     {
         let (header, mut remainder) = postcard::take_from_bytes::<Header<State>>(bytes)?;
-        let state: BookState = header.state.into();
+        let state: BookState<TradingRules> = header.state.into();
+        pool.rules = state.rules;
+        let state = state.replace_rules(());
         if state.last_sequence > MAX_SEQUENCE {
             return Err(DecodeError::InvalidSequence(state.last_sequence));
         }
@@ -247,7 +252,8 @@ mod tests {
             options: OrderOptions::NONE,
         });
         let state =
-            BookState { last_sequence: Sequence(10), ..Book::new(instrument, 1).head.state };
+            BookState { last_sequence: Sequence(10), ..Book::new(instrument, 1).head.state }
+                .replace_rules(TradingRules::default());
         (Header { state, order_count: 3 }, orders)
     }
 

@@ -303,7 +303,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         if self.head.state.reference_price.is_none() {
             anchor = Anchor { price: first_price, ..anchor };
         }
-        let width = self.get_width(anchor.price, self.head.state.rules.volatility_band_bps);
+        let width = self.get_width(anchor.price, self.store.pool.rules.volatility_band_bps);
         let worst_price = match is_buy {
             true => limit.min(Price(anchor.price.0.saturating_add(width))),
             false => limit.max(Price(anchor.price.0.saturating_sub(width))),
@@ -332,7 +332,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         self.store.pool.levels.refresh_sums(ladder).then_some(())?;
         let has_maker = |key| self.sum_without(query.side, ladder.get_price(key), Some(ladder)) > 0;
         let mut first_key = ladder.get_key(best_price);
-        if self.head.state.rules.volatility_band_bps != 0 && !has_maker(first_key) {
+        if self.store.pool.rules.volatility_band_bps != 0 && !has_maker(first_key) {
             let last_key = ladder.get_key(Price(1)).max(ladder.get_key(Price::MAX));
             first_key = crate::auction_price::find_lowest_value(first_key..last_key, has_maker);
         }

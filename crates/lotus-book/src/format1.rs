@@ -16,7 +16,7 @@ pub(crate) struct BookState {
     anchor: Option<Anchor>,
 }
 
-impl From<BookState> for crate::book::BookState {
+impl From<BookState> for crate::book::BookState<lotus_types::TradingRules> {
     fn from(old: BookState) -> Self {
         Self {
             instrument: old.instrument,

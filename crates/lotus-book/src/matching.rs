@@ -29,9 +29,9 @@ pub(crate) struct Match {
 /// The events after which a match pauses. It is part of the journal format.
 pub const MATCH_STEP_LENGTH: usize = 128;
 
-impl<H: Deref<Target = BookHead>, P> Book<H, P> {
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     pub(crate) fn get_prevention(&self, options: OrderOptions) -> SelfTradePrevention {
-        options.self_trade_prevention.unwrap_or(self.head.state.rules.self_trade_prevention)
+        options.self_trade_prevention.unwrap_or(self.store.pool.rules.self_trade_prevention)
     }
 }
 

@@ -25,6 +25,8 @@ pub struct OrderPool {
     pub rules_version: u16,
     /// See [`WorkLimits::max_fill_count`](lotus_types::WorkLimits). No encoding includes it either.
     pub max_fill_count: u32,
+    /// The rules of every book. Each book's encoding repeats them.
+    pub rules: lotus_types::TradingRules,
     /// The sessions that are in a risk group. No encoding includes it either.
     risk_groups: BTreeMap<SessionId, RiskGroupId>,
     pub(crate) orders: Arena<QueuedOrder>,
@@ -132,6 +134,7 @@ impl OrderPool {
         Self {
             rules_version: 0,
             max_fill_count: 0,
+            rules: Default::default(),
             risk_groups: BTreeMap::new(),
             orders: Arena::new(),
             extensions: Arena::new(),

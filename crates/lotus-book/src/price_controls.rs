@@ -32,7 +32,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns the width of a control around `price`. Below one tick the price could never move.
     #[inline(always)]
     pub(crate) fn get_width(&self, price: Price, basis_points: u16) -> u64 {
-        let minimum = if self.head.state.rules.is_format_1 {
+        let minimum = if self.store.pool.rules.is_format_1 {
             0
         } else {
             self.head.state.instrument.tick_size.0
@@ -52,7 +52,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     pub(crate) fn is_outside_price_band(&self, side: Side, price: Price) -> bool {
         // Most prices are within the band's width of the reference price. That test does not
         // branch on the side, which is unpredictable.
-        let basis_points = self.head.state.rules.price_band_bps;
+        let basis_points = self.store.pool.rules.price_band_bps;
         let is_far = |last: Price| price.0.abs_diff(last.0) > get_distance(last, basis_points);
         basis_points != 0
             && self.head.state.reference_price.is_some_and(is_far)
@@ -64,7 +64,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// The band follows the best price on the order's own side once that has passed the
     /// reference price. Otherwise a market that moved without trading could never trade again.
     fn get_band_limit(&self, side: Side) -> Option<Price> {
-        let basis_points = self.head.state.rules.price_band_bps;
+        let basis_points = self.store.pool.rules.price_band_bps;
         let has_band = basis_points != 0 && self.head.state.phase == TradingPhase::Continuous;
         let reference_price = self.head.state.reference_price.filter(|_| has_band)?;
         let best_price =
@@ -79,7 +79,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 
     /// Returns the price that market protection allows from `price`, if that control is on.
     pub(crate) fn find_protection_from(&self, side: Side, price: Price) -> Option<Price> {
-        let basis_points = self.head.state.rules.market_protection_bps;
+        let basis_points = self.store.pool.rules.market_protection_bps;
         (basis_points != 0).then(|| self.extend_price(price, side, basis_points))
     }
 
@@ -93,11 +93,11 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns the anchor for an incoming order on `side`, or `None` without a volatility band.
     #[inline(always)]
     pub(crate) fn select_anchor(&self, side: Side, now: Timestamp) -> Option<Anchor> {
-        if self.head.state.rules.volatility_band_bps == 0 {
+        if self.store.pool.rules.volatility_band_bps == 0 {
             return None;
         }
         let window =
-            u64::from(self.head.state.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
+            u64::from(self.store.pool.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
         self.head
             .state
             .anchor
@@ -112,7 +112,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     #[inline(always)]
     pub(crate) fn is_outside_volatility_band(&self, anchor: Option<Anchor>, price: Price) -> bool {
         anchor.is_some_and(|anchor| {
-            let width = self.get_width(anchor.price, self.head.state.rules.volatility_band_bps);
+            let width = self.get_width(anchor.price, self.store.pool.rules.volatility_band_bps);
             price.0.abs_diff(anchor.price.0) > width
         })
     }

@@ -2,7 +2,6 @@
 
 use crate::owners::{GroupKey, LIST_TAG, Owner, create_group_key};
 use crate::pool::{BookIndex, OrderPool, VISITS_PER_STEP};
-use crate::waiting::WaitingClass;
 use crate::{BookRef, RestingOrder};
 use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
 use std::collections::BTreeSet;
@@ -115,19 +114,12 @@ impl Selection {
 
     /// Takes one step in adding every order of `book`. It must be repeated until it returns true.
     pub fn add_book(&mut self, book: BookRef<'_>) -> bool {
-        let mut orders = book.iterate_orders_from(self.next_order).fuse();
+        let mut orders = book.iterate_live_orders_from(self.next_order).fuse();
         for order in orders.by_ref().take(VISITS_PER_STEP) {
             charge_reductions(3);
-            let slot = book.store.find_position(&order).expect("the order rests");
-            self.runs.insert(Run::new(book.store.pool, slot, false));
+            self.add_order(book, order.session, order.order_id);
         }
         self.next_order = orders.next();
-        for slot in
-            book.iterate_waiting_slots(WaitingClass::ALL).take_while(|_| self.next_order.is_none())
-        {
-            charge_reductions(3);
-            self.runs.insert(Run::new(book.store.pool, slot, false));
-        }
         self.next_order.is_none()
     }
 

@@ -125,8 +125,25 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 
     /// Returns the resting orders, and then the waiting ones. The `price` of one without a limit is 0.
     pub fn iterate_live_orders(&self) -> impl Iterator<Item = RestingOrder> {
-        let slots = self.iterate_waiting_slots(WaitingClass::ALL);
-        self.iterate_orders().chain(slots.map(|slot| self.store.get_order(slot)))
+        self.iterate_live_orders_from(None)
+    }
+
+    /// Continues [`iterate_live_orders`](Self::iterate_live_orders) at the live order `start`.
+    pub(crate) fn iterate_live_orders_from(
+        &self,
+        start: Option<RestingOrder>,
+    ) -> impl Iterator<Item = RestingOrder> {
+        let book = self.store.book;
+        let first_key = start.and_then(|order| {
+            let class = WaitingClass::from_terms(order.time_in_force, &order.options.terms)?;
+            Some((book, class, order.reference))
+        });
+        let resting_orders = first_key.is_none().then(|| self.iterate_orders_from(start));
+        let keys = first_key.unwrap_or((book, *WaitingClass::ALL.start(), Sequence(0)))
+            ..=(book, *WaitingClass::ALL.end(), Sequence(u64::MAX));
+        let slots = self.store.pool.waiting.by_reference.range(keys);
+        (resting_orders.into_iter().flatten())
+            .chain(slots.map(|(_, &slot)| self.store.get_order(slot)))
     }
 }
 

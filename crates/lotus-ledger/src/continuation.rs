@@ -33,8 +33,6 @@ pub(super) enum Continuation {
     Match(InstrumentIndex, RequestId),
     /// The next activation of a cascade of stops.
     NextStop,
-    /// The first instrument that does not have the new rules.
-    Rules(InstrumentIndex),
     /// An admitted request whose book is not prepared, with its firm, the session's order count and
     /// the number of its complete preparations.
     UnpreparedRequest(RequestCommand, FirmId, u32, u8),
@@ -81,7 +79,6 @@ impl Ledger {
             Continuation::NextStop => self.activate_next_stop(step).map(|()| true),
             Continuation::UncoveredOrders(orders) => self.cancel_uncovered_order(orders, step),
             Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
-            Continuation::Rules(instrument) => self.continue_rules(instrument, step),
             Continuation::UnpreparedRequest(command, firm, order_count, prepared_count) => step
                 .repeat_command(|step| {
                     self.apply_action(command, (*firm, *order_count), *prepared_count, step)

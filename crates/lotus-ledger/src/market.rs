@@ -143,8 +143,8 @@ impl Ledger {
             | MarketCommand::SkipDay(_)
             | MarketCommand::EndRequestedDay(_)
             | MarketCommand::EndOverdueDay(_) => self.apply_legacy_schedule_command(command, step),
-            MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),
-            MarketCommand::SetRules(rules) => self.set_rules(rules),
+            MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into(), step),
+            MarketCommand::SetRules(rules) => self.set_rules(rules, step),
             MarketCommand::SetWorkLimits(limits) => self.set_work_limits(limits, step)?,
             MarketCommand::FinishDay => {
                 if self.trading_day.can_finish_day() {
@@ -233,28 +233,14 @@ impl Ledger {
         if is_first { rules } else { TradingRules { has_extended_range, ..rules } }
     }
 
-    fn set_rules(&mut self, rules: TradingRules) {
+    fn set_rules(&mut self, rules: TradingRules, step: &mut Step<'_, impl Books, impl OutputSink>) {
         let rules = self.restrict_rules(rules);
         self.trading_day.rules = rules;
         if rules.has_extended_range {
             self.itch.stop_recording();
         }
-        self.set_continuation(Continuation::Rules(0));
-    }
-
-    /// Gives the rules to the next `instrument`, and returns whether all have them.
-    pub(super) fn continue_rules(
-        &mut self,
-        instrument: &mut InstrumentIndex,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        if *instrument as usize == self.instruments.len() {
-            self.finish_market_command(self.trading_day.get_market_phase(), step);
-            return Ok(true);
-        }
-        self.apply_control(*instrument, BookControl::SetRules(self.trading_day.rules), step)?;
-        *instrument += 1;
-        Ok(false)
+        step.books.get_pool().rules = rules;
+        step.sink.handle_trading_rules(step.timestamp, &self.instruments, rules);
     }
 
     /// Returns false, and changes nothing, unless an order in `symbol` could have `price`.

@@ -50,6 +50,18 @@ pub trait OutputSink {
     fn handle_credit_refusal(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
+    /// All of `instruments` follow `rules` from now on.
+    fn handle_trading_rules(
+        &mut self,
+        timestamp: Timestamp,
+        instruments: &[Instrument],
+        rules: lotus_types::TradingRules,
+    ) {
+        // The compiler removes this loop from a sink that ignores controls, as the live ones do.
+        for instrument in instruments {
+            self.handle_control(timestamp, instrument.symbol, BookControl::SetRules(rules));
+        }
+    }
     /// The market phase changed.
     fn handle_market_phase(&mut self, _timestamp: Timestamp, _phase: TradingPhase) {}
     /// A trading day ended.

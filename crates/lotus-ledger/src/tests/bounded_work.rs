@@ -163,9 +163,11 @@ fn pauses_the_check_of_the_offers_below_an_auction_price() {
 }
 
 #[test]
-fn pauses_new_rules_for_many_instruments() {
+fn sets_the_rules_of_many_instruments_without_visiting_them() {
     let (mut replay, rules) = (create_venue(10_000), TradingRules::default());
-    measure_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules))]);
+    let command = Command::Market(MarketCommand::SetRules(rules));
+    let (_, reduction_count) = measure_commands(&mut replay, [command]);
+    assert!(reduction_count < 10, "{reduction_count} reductions");
     assert!(replay.books.iterate_books().all(|book| *book.get_rules() == rules));
 }
 
