@@ -1,7 +1,8 @@
-# Open: `return_moves_starve_disconnected_sessions`
+# Optional moves starved disconnected sessions
 
 - **Found by:** the independent test of the overload area.
-- **Symptom:** After an outage, a Rust `Poller` spends its TLS handshakes on rebalancing connected sessions while thousands are still disconnected.
-- **Cause:** two of three sessions log in at another gateway than their first, and return to that 5 to 15 s later (`GatewaySelector::handle_timer`, lotus-client/src/session/selector.rs). `get_reconnect_priority` is `None` for that probe, so it bypasses `delayed_timers`. `Poller::poll` starts a waiting login only in an iteration without any handshake, so the optional moves have strict priority. The logins fall to a third of their rate, or less under load.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/overload/return_moves_starve_disconnected_sessions.py`, which is expected to fail.
+- **Symptom:** After an outage, a Rust `Poller` spent its TLS handshakes on returning connected sessions to their first gateways while thousands were still disconnected.
+- **Cause:** The probe of a planned move connected outside the poller's queue, which starts a login only in an iteration without a handshake.
+- **Fix:** Every connection that a timer opens goes through the queue. A return has the lowest priority, and a move that the gateway has requested has that of a busy session.
+- **Result:** With 18,000 sessions, 27 moved while over 1,000 were disconnected, and the logins kept their rate to the end.
+- **Test:** `returns_a_session_to_its_first_gateway_only_after_the_disconnected_ones_have_connected` in `crates/lotus-client/tests/client/connect_queue.rs`.

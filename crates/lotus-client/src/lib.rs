@@ -43,7 +43,6 @@
 //! # }
 //! ```
 
-mod attempts;
 mod blocking;
 mod book;
 mod fix;
@@ -54,7 +53,6 @@ mod order_session;
 mod poller;
 mod retry;
 mod rotation;
-mod send_budget;
 mod session;
 mod socket;
 mod stream;

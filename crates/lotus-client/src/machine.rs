@@ -56,9 +56,30 @@ pub trait StateMachine {
     /// Returns when [`handle_timer`](Self::handle_timer) is next due.
     fn get_next_deadline(&self) -> Option<u64>;
 
-    /// Returns `None` unless the next timer starts a login attempt. A driver may delay that timer,
-    /// and serves the machines in the order of this value.
+    /// Returns `None` unless a timer will open a connection. A driver may delay that, and serves
+    /// the machines in the order of this value. Meanwhile it must run their other timers, with
+    /// [`handle_timer_without_connecting`](Self::handle_timer_without_connecting).
     fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
+        None
+    }
+
+    /// Returns how many requests the application has tried to send since the machine lost the use
+    /// of its connection. Among machines of one priority, a higher count goes first.
+    fn count_requests_since_disconnect(&self) -> u32 {
+        0
+    }
+
+    /// Like [`handle_timer`](Self::handle_timer), but opens no connection. If one is due, the
+    /// [next deadline](Self::get_next_deadline) stays at or before `now`.
+    fn handle_timer_without_connecting(&mut self, now: u64, events: &mut Vec<Self::Event>) {
+        if self.get_reconnect_priority().is_none() {
+            self.handle_timer(now, events);
+        }
+    }
+
+    /// Returns when [`handle_timer_without_connecting`](Self::handle_timer_without_connecting) is
+    /// next due, for a machine whose connection attempt is delayed.
+    fn get_deadline_without_connecting(&self) -> Option<u64> {
         None
     }
 
@@ -74,10 +95,13 @@ pub trait StateMachine {
 /// How urgently a machine must log in again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReconnectPriority {
-    /// It has a request without an outcome.
+    /// It has a request without an outcome or one that it could not accept, or its gateway has
+    /// asked it to move.
     Busy,
-    /// It has none.
+    /// It has no such request.
     Idle,
+    /// It is logged in, and would only return to its first gateway.
+    Optional,
 }
 
 /// Why a connection ended.

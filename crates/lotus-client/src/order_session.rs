@@ -122,6 +122,18 @@ impl StateMachine for OrderSession {
         delegate!(self, get_reconnect_priority())
     }
 
+    fn count_requests_since_disconnect(&self) -> u32 {
+        delegate!(self, count_requests_since_disconnect())
+    }
+
+    fn handle_timer_without_connecting(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        delegate!(self, handle_timer_without_connecting(now, events))
+    }
+
+    fn get_deadline_without_connecting(&self) -> Option<u64> {
+        delegate!(self, get_deadline_without_connecting())
+    }
+
     fn share_directory(&mut self) {
         delegate!(self, share_directory())
     }

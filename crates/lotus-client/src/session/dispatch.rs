@@ -1,8 +1,6 @@
-//! Dispatches a session's input, closed connections and timers according to its phase.
+//! Dispatches a session's input and closed connections according to its phase.
 
-use super::liveness::TimerAction;
-use super::{IDLE_DEADLINE, Phase, SessionEvent, SessionState, URGENT_DEADLINE};
-use crate::machine::convert_to_ns;
+use super::{Phase, SessionEvent, SessionState};
 use crate::{Command, ConnectionId, DisconnectReason, ReconnectPriority, StateMachine};
 use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::RefuseReason;
@@ -144,79 +142,38 @@ impl StateMachine for SessionState {
     }
 
     fn handle_timer(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
-        self.held.refuse_expired(now, events);
-        let probe_timeout_ns = convert_to_ns(self.options.login_timeout) / 2;
-        self.selector.handle_timer(now, probe_timeout_ns, &mut self.commands, &mut self.random);
-        match &mut self.phase {
-            Phase::Stopped => {}
-            Phase::Waiting { retry_time } => {
-                if now >= *retry_time {
-                    self.start_login(now);
-                }
-            }
-            Phase::LoggingIn { timeout, .. } => {
-                let has_failed =
-                    now >= timeout.get_deadline() && self.selector.find_departure(now).is_some();
-                if timeout.advance(now) || has_failed {
-                    self.end_connection(now, DisconnectReason::LoginTimeout, events);
-                }
-            }
-            Phase::LoggingOut { timeout, .. } => {
-                if timeout.advance(now) {
-                    self.end_connection(now, DisconnectReason::ResponseTimeout, events);
-                }
-            }
-            Phase::LoggedIn { connection, liveness, .. } => {
-                match liveness.handle_timer(
-                    now,
-                    &mut self.ledger.outstanding,
-                    &self.selector.current,
-                ) {
-                    Some(TimerAction::SendHeartbeat) => {
-                        let heartbeat = ClientMessage::Heartbeat { client_time: now };
-                        self.commands.send(*connection, &heartbeat);
-                    }
-                    Some(TimerAction::Disconnect) => {
-                        self.end_connection(now, DisconnectReason::ResponseTimeout, events);
-                    }
-                    None => {}
-                }
-            }
-        }
-        if self.is_logged_in() {
-            self.move_if_due(now, events);
-        }
+        self.run_timers(now, true, events);
+    }
+
+    fn handle_timer_without_connecting(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+        self.run_timers(now, false, events);
     }
 
     fn get_next_deadline(&self) -> Option<u64> {
-        let deadline = match &self.phase {
-            Phase::Stopped => None,
-            Phase::Waiting { retry_time } => Some(*retry_time),
-            Phase::LoggingIn { timeout, .. } | Phase::LoggingOut { timeout, .. } => {
-                Some(timeout.get_deadline())
-            }
-            Phase::LoggedIn { .. } if self.is_move_urgent() => Some(URGENT_DEADLINE),
-            Phase::LoggedIn { .. } if self.selector.current.is_abandoned() => Some(IDLE_DEADLINE),
-            Phase::LoggedIn { liveness, .. } => Some(liveness.get_deadline()),
-        };
-        [deadline, self.held.get_deadline(), self.selector.get_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        self.compute_deadline(true)
+    }
+
+    fn get_deadline_without_connecting(&self) -> Option<u64> {
+        self.compute_deadline(false)
     }
 
     fn get_reconnect_priority(&self) -> Option<ReconnectPriority> {
-        let will_connect = match self.phase {
+        let must_log_in = match self.phase {
             Phase::Waiting { .. } => true,
-            Phase::LoggedIn { .. } if !self.selector.is_target_ready() => {
-                self.has_held_requests() || self.selector.current.is_abandoned()
-            }
-            _ => false,
+            Phase::LoggedIn { .. } if !self.selector.is_target_ready() => self.is_departure_due(),
+            _ => return None,
         };
-        will_connect.then(|| match self.get_outstanding_count() {
-            0 => ReconnectPriority::Idle,
-            _ => ReconnectPriority::Busy,
-        })
+        match must_log_in {
+            false => self.selector.get_probe_priority(),
+            true if self.get_outstanding_count() > 0 || self.demand.has_failed_send => {
+                Some(ReconnectPriority::Busy)
+            }
+            true => Some(ReconnectPriority::Idle),
+        }
+    }
+
+    fn count_requests_since_disconnect(&self) -> u32 {
+        self.demand.request_count
     }
 
     fn share_directory(&mut self) {

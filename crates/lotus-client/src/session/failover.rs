@@ -71,12 +71,21 @@ impl SessionState {
     }
 
     /// Leaves a gateway that has failed, or completes a planned move, if either is due.
-    pub(super) fn move_if_due(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
+    pub(super) fn move_if_due(
+        &mut self,
+        now: u64,
+        may_connect: bool,
+        events: &mut Vec<SessionEvent>,
+    ) {
         let is_abandoned = self.selector.current.is_abandoned();
         let departure = (self.selector.find_departure(now))
             .filter(|_| is_abandoned || self.get_outstanding_count() > 0);
         let is_awaiting_outcomes = departure.is_none() && self.ledger.outstanding.get_count() > 0;
         let target = self.selector.take_target(now, is_awaiting_outcomes);
+        self.is_departure_delayed = departure.is_some() && target.is_none() && !may_connect;
+        if self.is_departure_delayed {
+            return;
+        }
         let create_move = |text: &str| DisconnectReason::Logout {
             reason: LogoutReason::Move,
             value: 0,
@@ -113,6 +122,21 @@ impl SessionState {
             self.selector.select_next_gateway(now, &mut self.random);
             self.start_login(now);
         }
+    }
+
+    /// Returns whether the next timer of a logged-in session may leave its gateway.
+    #[inline]
+    pub(super) fn is_departure_due(&self) -> bool {
+        self.is_departure_delayed
+            || self.selector.current.is_abandoned()
+            || self.has_held_requests() && !self.selector.is_target_ready()
+    }
+
+    /// Returns whether a logged-in session waits for nothing but the permission to connect.
+    pub(super) fn is_departure_blocked(&self) -> bool {
+        self.is_departure_delayed
+            && self.selector.current.get_departure().is_some()
+            && !self.selector.is_target_ready()
     }
 
     /// Returns whether a logged-in session's held requests wait for nothing but its next timer.

@@ -13,6 +13,7 @@ mod renames;
 mod selector;
 mod sending;
 mod silence;
+mod timers;
 mod types;
 
 pub(crate) use held::RETRY_INTERVAL;
@@ -51,6 +52,14 @@ enum Phase {
     LoggingOut { connection: ConnectionId, timeout: Timeout },
 }
 
+/// The requests that the session has held or not accepted, since it could last send.
+#[derive(Debug, Default)]
+struct Demand {
+    request_count: u32,
+    /// One of them failed with [`SendError::Disconnected`].
+    has_failed_send: bool,
+}
+
 /// One order session, across any number of connections and gateways.
 ///
 /// Every request that [`send`](Self::send) accepts gets exactly one outcome event, and every
@@ -70,6 +79,9 @@ pub struct SessionState {
     unknown_keys: crate::names::UnknownKeys,
     /// The session has lost or left a connection, and has not logged in or stopped since.
     is_moving: bool,
+    /// The last timer would have left the gateway, but was not permitted to connect.
+    is_departure_delayed: bool,
+    demand: Demand,
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
     /// The epoch of the latest attempt, which the venue may have refused.
@@ -115,6 +127,8 @@ impl SessionState {
             unknown_keys: Default::default(),
             held: HeldRequests::default(),
             is_moving: false,
+            is_departure_delayed: false,
+            demand: Demand::default(),
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             order_deadline_ns: 0,
@@ -254,7 +268,7 @@ impl SessionState {
         let connection = self.get_connection();
         self.selector.handle_disconnect(&mut self.commands);
         self.ledger.outstanding.mark_in_doubt();
-        (self.phase, self.is_moving) = (Phase::Stopped, false);
+        (self.phase, self.is_moving, self.is_departure_delayed) = (Phase::Stopped, false, false);
         connection
     }
 

@@ -6,7 +6,7 @@
 use super::probe::{Probe, ProbeState};
 use crate::gateways::{Departure, Gateway, GatewayDirectory};
 use crate::machine::{CommandQueue, MILLISECOND};
-use crate::{ConnectionId, SessionOptions, retry::Timeout};
+use crate::{ConnectionId, ReconnectPriority, SessionOptions, retry::Timeout};
 use lotus_protocol::ClientMessage;
 use rand::Rng;
 use std::{ops::Range, sync::Arc};
@@ -114,21 +114,33 @@ impl GatewaySelector {
         self.probe.take_if(is_due).map(|probe| (probe.gateway, probe.connection))
     }
 
-    pub fn get_deadline(&self) -> Option<u64> {
-        self.probe.as_ref().map(|probe| probe.get_deadline()).or(self.attempt_time)
+    pub fn get_deadline(&self, may_connect: bool) -> Option<u64> {
+        let attempt_time = self.attempt_time.filter(|_| may_connect);
+        self.probe.as_ref().map(|probe| probe.get_deadline()).or(attempt_time)
     }
 
-    pub fn handle_timer(
+    /// Returns the priority of the next probe's connection, if one is planned.
+    pub fn get_probe_priority(&self) -> Option<ReconnectPriority> {
+        self.attempt_time.filter(|_| self.probe.is_none()).map(|_| match self.attempt_count {
+            Some(_) => ReconnectPriority::Busy,
+            None => ReconnectPriority::Optional,
+        })
+    }
+
+    pub fn advance_probe(&mut self, now: u64, commands: &mut CommandQueue) {
+        self.probe.iter_mut().for_each(|probe| probe.handle_timer(now));
+        if let Some(probe) = self.probe.take_if(|probe| probe.state == ProbeState::Finished) {
+            commands.close(probe.connection);
+        }
+    }
+
+    pub fn start_due_probe(
         &mut self,
         now: u64,
         probe_timeout_ns: u64,
         commands: &mut CommandQueue,
         random: &mut impl Rng,
     ) {
-        self.probe.iter_mut().for_each(|probe| probe.handle_timer(now));
-        if let Some(probe) = self.probe.take_if(|probe| probe.state == ProbeState::Finished) {
-            commands.close(probe.connection);
-        }
         if self.probe.is_some() || self.attempt_time.is_none_or(|time| now < time) {
             return;
         }

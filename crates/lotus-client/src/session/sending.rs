@@ -97,6 +97,8 @@ impl SessionState {
     ) -> Result<SentRequest, SendError> {
         let expiry = self.compute_expiry(start_time, &action);
         if !(self.is_logged_in() || self.is_moving && self.remaining_failover_count > 0) {
+            self.demand.request_count = self.demand.request_count.saturating_add(1);
+            self.demand.has_failed_send = true;
             return Err(SendError::Disconnected);
         }
         if self.get_outstanding_count() >= self.options.max_outstanding_count {
@@ -127,6 +129,7 @@ impl SessionState {
             }
             _ => {}
         }
+        self.demand.request_count = self.demand.request_count.saturating_add(1);
         let deadline = expiry.unwrap_or(u64::MAX).min(now + MAX_HOLD_NS);
         if action.changes_order_id() {
             // It may be refused before any gateway has it.
@@ -176,6 +179,7 @@ impl SessionState {
 
     pub(super) fn send_held_requests(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
         let Phase::LoggedIn { liveness: Liveness { clock, .. }, .. } = self.phase else { return };
+        self.demand = Default::default();
         self.held.refuse_expired(now, events);
         for held in self.held.take_all() {
             // Waiting for the start would delay the later requests for other partitions.

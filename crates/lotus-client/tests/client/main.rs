@@ -2,6 +2,7 @@
 
 mod blocking;
 mod book;
+mod connect_queue;
 mod expiry;
 mod failover;
 mod gathering;

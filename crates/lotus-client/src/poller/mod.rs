@@ -1,16 +1,20 @@
 //! Runs any number of state machines on real sockets, on the caller's thread.
 
+mod attempts;
+mod connect_queue;
+mod send_budget;
+
 use crate::{
     Command, ConnectionId, ReconnectPriority, StateMachine,
-    attempts::AttemptWindow,
     gateways::get_abandonment_count,
     machine::convert_to_ns,
-    send_budget::SendBudget,
     socket::{BufferedSocket, ReadStatus},
 };
+use connect_queue::{ConnectQueue, QueueKey};
 use lotus_tls::{TlsClient, TlsOptions};
 use lotus_types::SendLimiter;
 use mio::{Events, Interest, Poll, Token};
+use send_budget::SendBudget;
 use slab::Slab;
 use std::{
     cmp::Reverse,
@@ -24,9 +28,6 @@ use std::{
 const READ_LENGTH: usize = 256 * 1024;
 /// Most sockets reported by the operating system in one iteration.
 const READY_CAPACITY: usize = 1024;
-/// Idle machines reconnect at this interval, so that the busy ones of a failed gateway get in first
-/// and the other gateways keep their latency (`journal/client-failover.md`).
-const IDLE_RECONNECT_INTERVAL_NS: u64 = 500_000;
 /// Most machines checked for an abandoned gateway, and most sockets of a failed one closed, in one
 /// iteration. Doing all at once would delay the requests of the other machines.
 const SWEEP_BATCH_LENGTH: usize = 64;
@@ -41,8 +42,8 @@ struct Slot<M> {
     /// a deadline that moves later costs nothing.
     timer: Option<u64>,
     is_dirty: bool,
-    /// Whether `timer` may be in `Poller::delayed_timers`.
-    is_delayed: bool,
+    /// Its entry in `Poller::connect_queue`.
+    queue_key: Option<QueueKey>,
     send_limiter: SendLimiter,
 }
 
@@ -75,10 +76,7 @@ pub struct Poller<M: StateMachine> {
     /// Connection attempts that failed at once, for the next iteration to report.
     failed_attempts: Vec<(usize, ConnectionId)>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
-    /// Timers that are due and would each start a TLS handshake or an idle machine's login.
-    delayed_timers: BinaryHeap<Reverse<(ReconnectPriority, u64, usize)>>,
-    next_idle_reconnect_time: u64,
-    attempts: AttemptWindow,
+    connect_queue: ConnectQueue,
     abandonment_count: u64,
     /// The machines below this index have yet to be checked since `abandonment_count` changed.
     sweep_index: usize,
@@ -127,9 +125,7 @@ impl<M: StateMachine> Poller<M> {
             readable_keys: Vec::new(),
             failed_attempts: Vec::new(),
             timers: BinaryHeap::new(),
-            delayed_timers: BinaryHeap::new(),
-            next_idle_reconnect_time: 0,
-            attempts: AttemptWindow::default(),
+            connect_queue: ConnectQueue::default(),
             abandonment_count: get_abandonment_count(),
             sweep_index: 0,
             closed_keys: Vec::new(),
@@ -156,7 +152,7 @@ impl<M: StateMachine> Poller<M> {
             connection_keys: Vec::new(),
             timer: None,
             is_dirty: false,
-            is_delayed: false,
+            queue_key: None,
             send_limiter: SendLimiter::default(),
         };
         self.slots.push(slot);
@@ -213,11 +209,15 @@ impl<M: StateMachine> Poller<M> {
             if is_quiet && slot.send_limiter.has_recent_send(now) {
                 budget -= 1;
             }
-            // A delayed login that is no longer needed must not delay the machine's other timers.
-            if slot.is_delayed && slot.machine.get_reconnect_priority().is_none() {
-                (slot.timer, slot.is_delayed) = (None, false);
+            if slot.queue_key.is_some() {
+                slot.queue_key =
+                    self.connect_queue.update_machine(index, &slot.machine, slot.queue_key);
             }
-            if let Some(deadline) = slot.machine.get_next_deadline()
+            let deadline = match slot.queue_key {
+                Some(_) => slot.machine.get_deadline_without_connecting(),
+                None => slot.machine.get_next_deadline(),
+            };
+            if let Some(deadline) = deadline
                 && slot.timer.is_none_or(|timer| deadline < timer)
             {
                 slot.timer = Some(deadline);
@@ -271,28 +271,17 @@ impl<M: StateMachine> Poller<M> {
             && time <= now
         {
             self.timers.pop();
-            match self.slots[index].machine.get_reconnect_priority() {
-                Some(priority) if self.tls.is_enabled() || priority == ReconnectPriority::Idle => {
-                    self.slots[index].is_delayed = true;
-                    self.delayed_timers.push(Reverse((priority, time, index)));
-                }
-                _ => self.fire_timer(index, time, now, &mut handle_event),
+            if self.slots[index].timer.take_if(|timer| *timer == time).is_some() {
+                self.fire_timer(index, now);
+                self.deliver_events(index, now, &mut handle_event);
             }
         }
-        while let Some(&Reverse((_, time, index))) = self.delayed_timers.peek()
-            && self.slots[index].timer != Some(time)
-        {
-            self.delayed_timers.pop();
-        }
         // Starting handshakes faster than they finish would expire their login timeouts.
-        if !has_run_handshake
-            && !self.attempts.is_full(now)
-            && let Some(&Reverse((priority, time, index))) = self.delayed_timers.peek()
-            && (priority == ReconnectPriority::Busy || now >= self.next_idle_reconnect_time)
-        {
-            self.delayed_timers.pop();
-            self.next_idle_reconnect_time = now + IDLE_RECONNECT_INTERVAL_NS;
-            self.fire_timer(index, time, now, &mut handle_event);
+        if !has_run_handshake && let Some(index) = self.connect_queue.pop_due_machine(now) {
+            let slot = &mut self.slots[index];
+            slot.queue_key = None;
+            slot.machine.handle_timer(now, &mut self.events);
+            self.deliver_events(index, now, &mut handle_event);
         }
         Ok(())
     }
@@ -308,30 +297,29 @@ impl<M: StateMachine> Poller<M> {
         (self.sweep_index..end_index).for_each(|index| self.mark_dirty(index));
     }
 
-    /// Runs the machine's timer for `time`, unless an earlier one has replaced it.
-    fn fire_timer(
-        &mut self,
-        index: usize,
-        time: u64,
-        now: u64,
-        handle_event: &mut impl FnMut(usize, u64, M::Event),
-    ) {
-        let slot = &mut self.slots[index];
-        if slot.timer.take_if(|timer| *timer == time).is_some() {
-            slot.machine.handle_timer(now, &mut self.events);
-            self.deliver_events(index, now, handle_event);
+    /// Runs the timer of the machine at `index`, and queues a connection attempt that must wait.
+    fn fire_timer(&mut self, index: usize, now: u64) {
+        let Slot { machine, queue_key, .. } = &mut self.slots[index];
+        machine.handle_timer_without_connecting(now, &mut self.events);
+        let is_due = |_: &_| machine.get_next_deadline().is_some_and(|deadline| deadline <= now);
+        match machine.get_reconnect_priority().filter(is_due) {
+            Some(ReconnectPriority::Busy) if !self.tls.is_enabled() && queue_key.is_none() => {
+                machine.handle_timer(now, &mut self.events);
+            }
+            Some(_) => *queue_key = self.connect_queue.update_machine(index, machine, *queue_key),
+            None => {}
         }
     }
 
     fn wait_for_sockets(&mut self, mut timeout: Duration) -> io::Result<()> {
         let is_window_full =
-            !self.delayed_timers.is_empty() && self.attempts.is_full(self.get_time());
+            !self.connect_queue.is_empty() && self.connect_queue.attempts.is_full(self.get_time());
         if is_window_full {
             timeout = timeout.min(Duration::from_millis(1));
         }
         if !self.readable_keys.is_empty()
             || !self.failed_attempts.is_empty()
-            || !(self.delayed_timers.is_empty() || is_window_full)
+            || !(self.connect_queue.is_empty() || is_window_full)
             || !self.closed_keys.is_empty()
             || self.sweep_index > 0
         {
@@ -387,7 +375,7 @@ impl<M: StateMachine> Poller<M> {
         connection.is_readable = is_readable || is_closed;
         connection.is_closing |= is_closed;
         if is_closed || input_time.is_some() {
-            self.attempts.end_attempt(key);
+            self.connect_queue.attempts.end_attempt(key);
         }
         if is_closed {
             self.closed_keys.push(key);
@@ -423,7 +411,7 @@ impl<M: StateMachine> Poller<M> {
                 ) {
                     Ok(socket) => {
                         if self.tls.is_enabled() {
-                            self.attempts.start_attempt(entry.key(), now);
+                            self.connect_queue.attempts.start_attempt(entry.key(), now);
                         }
                         connection_keys.push((id, entry.key()));
                         entry.insert(Connection {
@@ -459,7 +447,7 @@ impl<M: StateMachine> Poller<M> {
             Command::Close(id) => {
                 if let Some(position) = connection_keys.iter().position(|entry| entry.0 == id) {
                     let (_, key) = connection_keys.swap_remove(position);
-                    self.attempts.end_attempt(key);
+                    self.connect_queue.attempts.end_attempt(key);
                     if self.connections.remove(key).is_readable {
                         self.readable_keys.retain(|&other_key| other_key != key);
                     }
