@@ -59,6 +59,14 @@ At first the pacing made a kill worse: 830 to 990 requests were due while discon
 gateway every sixteenth, so one poller held all of a gateway's sessions. With them spread over all generators it is 76 to 95, and 35 for a drain. The
 old spread was not timed with that assignment; it does not depend on it.
 
+### A pace that follows the queue
+
+A fixed 2,000 idle logins per second was too fast for a small move and too slow for a large one. After a leader's pause in the opening second, eight pollers each moved about 470 sessions within 240 ms, at about 110 µs of the venue's
+time for each, on shards that were over 90% busy. After a complete outage, 15,000 sessions needed 7.5 s. The interval now follows the queue's peak length: 2 ms up to 250 sessions, 0.5 s in all up to 1,000, 0.5 ms up to 6,000, and 3 s in all beyond.
+With the shortest grace period, cancel on disconnect allows 2 s after a pause, of which the detection can take 1.2 s.
+
+Pacing by the duration of the last login was rejected by reasoning: a distant member would return 100 sessions per second.
+
 ## Unexplained at the time
 
 A drain refuses 1,600 to 2,300 requests in its one second, mostly as expired and 45 to 76 as unavailable. The second in which a node starts refuses 460

@@ -2,6 +2,7 @@
 
 use lotus_protocol::{ClientMessage, LogoutReason, ProtocolError};
 use lotus_types::{Secret, SessionId};
+use smallvec::SmallVec;
 use std::{net::SocketAddr, time::Duration};
 
 /// A login. It is valid on both the order port and the feed port.
@@ -83,9 +84,17 @@ pub trait StateMachine {
         None
     }
 
+    /// Starts loading the heap memory that input needs into the CPU's cache. It has no other effect.
+    fn prefetch_buffers(&self) {}
+
     /// Makes the machine share its knowledge of the venue with the others of this process. A
     /// [`Poller`](crate::Poller) calls it once.
     fn share_directory(&mut self) {}
+
+    /// Returns `false` only if [`drain_commands`](Self::drain_commands) would do nothing.
+    fn has_commands(&self) -> bool {
+        true
+    }
 
     /// Passes the queued commands to `execute`, in order. Consecutive messages on one connection
     /// form one [`Command::Send`].
@@ -176,7 +185,7 @@ enum QueuedCommand {
 /// Commands that the driver has not drained yet.
 #[derive(Debug, Default)]
 pub(crate) struct CommandQueue {
-    commands: Vec<QueuedCommand>,
+    commands: SmallVec<[QueuedCommand; 1]>,
     bytes: Vec<u8>,
     last_connection: u32,
 }
@@ -203,6 +212,10 @@ impl CommandQueue {
 
     pub fn close(&mut self, connection: ConnectionId) {
         self.commands.push(QueuedCommand::Close(connection));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.commands.is_empty()
     }
 
     pub fn drain(&mut self, mut execute: impl FnMut(Command<'_>)) {

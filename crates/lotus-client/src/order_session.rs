@@ -134,8 +134,16 @@ impl StateMachine for OrderSession {
         delegate!(self, get_deadline_without_connecting())
     }
 
+    fn prefetch_buffers(&self) {
+        delegate!(self, prefetch_buffers())
+    }
+
     fn share_directory(&mut self) {
         delegate!(self, share_directory())
+    }
+
+    fn has_commands(&self) -> bool {
+        delegate!(self, has_commands())
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

@@ -12,12 +12,14 @@ use crate::{
 };
 use anyhow::Result;
 use lotus_client::SessionEvent;
-use lotus_types::{Action, OrderId, RefuseReason, ReportKind, Sequence, SessionId};
+use lotus_types::{Action, OrderId, RefuseReason, ReportKind, Sequence};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// Most steps between two polls. A generator that is behind its schedule must still read.
 const MAX_STEPS_PER_ITERATION: usize = 1024;
+/// Steps whose sessions are prefetched together.
+const STEP_BATCH_LENGTH: usize = 16;
 /// Most unanswered preload orders.
 const PRELOAD_WINDOW: usize = 256;
 /// The poller's timeouts are whole milliseconds. A shorter wait is spent spinning or in sleeps of
@@ -81,8 +83,9 @@ impl Sampler {
 pub(super) struct Generator {
     environment: Environment,
     sessions: Sessions<Tag>,
-    session_indexes: FxHashMap<SessionId, usize>,
     workload: Box<dyn Workload>,
+    /// Empty between iterations.
+    step_batch: Vec<(usize, Step)>,
     sampler: Sampler,
     busy_ns: u64,
     last_sequences: LastSequences,
@@ -113,13 +116,13 @@ impl Generator {
                 recorder,
                 choose_gateway,
             )?,
-            session_indexes: plan.sessions.iter().map(|plan| plan.session).zip(0..).collect(),
             workload: match plan.workload {
                 WorkloadPlan::Synthetic(plan) => Box::new(SyntheticWorkload::new(plan)),
                 WorkloadPlan::Quotes(plan) => Box::new(QuoteWorkload::new(plan)),
                 WorkloadPlan::Steps(steps) => Box::new(steps.into_iter()),
             },
             sampler: Sampler { samples, pending_delays_us: FxHashMap::default() },
+            step_batch: Vec::new(),
             busy_ns: 0,
             last_sequences: vec![
                 0;
@@ -136,8 +139,21 @@ impl Generator {
         Some(self.start_time? + self.workload.get_next_time()?)
     }
 
-    fn execute_step(&mut self, step: Step, now: u64) {
-        let index = self.session_indexes[&step.session];
+    /// Executes the next steps that are due at `now`, and returns their number.
+    fn execute_due_steps(&mut self, now: u64) -> usize {
+        let mut steps = std::mem::take(&mut self.step_batch);
+        while steps.len() < STEP_BATCH_LENGTH && self.get_next_time().is_some_and(|it| it <= now) {
+            let step = self.workload.take_step();
+            steps.push((self.sessions.prefetch_session(step.session), step));
+        }
+        let step_count = steps.len();
+        steps.drain(..).for_each(|(index, step)| self.execute_step(index, step, now));
+        self.step_batch = steps;
+        step_count
+    }
+
+    /// `index` is that of the step's session.
+    fn execute_step(&mut self, index: usize, step: Step, now: u64) {
         let mut entries = Vec::new();
         let (symbol_index, action) = match step.operation {
             Operation::Quote { symbol_index, product_index } => {
@@ -260,11 +276,9 @@ impl Worker for Generator {
         let now = self.sessions.get_time();
         let mut step_count = 0;
         while step_count < MAX_STEPS_PER_ITERATION
-            && self.get_next_time().is_some_and(|time| time <= now)
+            && let count @ 1.. = self.execute_due_steps(now)
         {
-            let step = self.workload.take_step();
-            self.execute_step(step, now);
-            step_count += 1;
+            step_count += count;
         }
         let wait = self.get_next_time().map_or(IDLE_TIMEOUT, |time| {
             Duration::from_nanos(time.saturating_sub(now)).min(IDLE_TIMEOUT)
@@ -289,7 +303,9 @@ impl Worker for Generator {
         let now = self.sessions.get_time();
         for _ in self.sessions.get_outstanding_count()..PRELOAD_WINDOW {
             match self.workload.take_preload_step() {
-                Some(step) => self.execute_step(step, now),
+                Some(step) => {
+                    self.execute_step(self.sessions.prefetch_session(step.session), step, now)
+                }
                 None => return Ok(self.sessions.get_outstanding_count() == 0),
             }
         }

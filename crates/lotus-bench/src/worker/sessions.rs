@@ -8,6 +8,7 @@ use lotus_client::{
     SessionState,
 };
 use lotus_types::{Action, PartitionId, Request, RequestId, SessionId, Symbol, Timestamp};
+use rustc_hash::FxHashMap;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 /// Most unfinished logins before the load. More would overflow the gateways' listen queues.
@@ -42,6 +43,25 @@ impl<Tag: Copy> Session<Tag> {
     }
 }
 
+/// Maps session ids to indexes. A hash map would miss the cache twice for each request.
+enum SessionIndexes {
+    EvenlySpaced { first_id: u32, stride: u32 },
+    Irregular(FxHashMap<SessionId, usize>),
+}
+
+impl SessionIndexes {
+    fn new(plans: &[SessionPlan]) -> Self {
+        let ids = Vec::from_iter(plans.iter().map(|plan| plan.session));
+        let mut strides = ids.windows(2).map(|pair| pair[1].0.checked_sub(pair[0].0));
+        match strides.next().flatten() {
+            Some(stride @ 1..) if strides.all(|other| other == Some(stride)) => {
+                Self::EvenlySpaced { first_id: ids[0].0, stride }
+            }
+            _ => Self::Irregular(ids.into_iter().zip(0..).collect()),
+        }
+    }
+}
+
 /// One event of one session.
 pub(super) struct Observation<'a, Tag> {
     pub session: SessionId,
@@ -57,6 +77,7 @@ pub(super) struct Sessions<Tag> {
     is_fix: bool,
     gateways: Arc<[SocketAddr]>,
     sessions: Vec<Session<Tag>>,
+    indexes: SessionIndexes,
     recorder: Recorder,
     partition_count: u16,
     summary: WorkerSummary,
@@ -101,13 +122,12 @@ impl<Tag: Copy> Sessions<Tag> {
                     OrderSession::Fix(Box::new(state))
                 }
             });
-            let requests = VecDeque::with_capacity(4);
             sessions.push(Session {
                 id: plan.session,
                 gateway_index,
                 has_sent: false,
                 recorded_numbers: Vec::new(),
-                requests,
+                requests: VecDeque::with_capacity(4),
             });
         }
         Ok(Self {
@@ -115,6 +135,7 @@ impl<Tag: Copy> Sessions<Tag> {
             is_fix: fix_addresses.is_some(),
             gateways,
             sessions,
+            indexes: SessionIndexes::new(plans),
             recorder,
             partition_count: environment.partition_count,
             summary: WorkerSummary::default(),
@@ -142,6 +163,20 @@ impl<Tag: Copy> Sessions<Tag> {
 
     pub fn get_state(&self, index: usize) -> &OrderSession {
         self.poller.get(index)
+    }
+
+    /// Returns the index of the session `id`, and starts loading that session into the CPU's cache.
+    #[inline]
+    pub fn prefetch_session(&self, id: SessionId) -> usize {
+        let index = match self.indexes {
+            SessionIndexes::EvenlySpaced { first_id, stride } => {
+                ((id.0 - first_id) / stride) as usize
+            }
+            SessionIndexes::Irregular(ref indexes) => indexes[&id],
+        };
+        self.poller.prefetch_machine(index);
+        lotus_types::prefetch(&self.sessions[index]);
+        index
     }
 
     pub fn get_gateway_index(&self, index: usize) -> u16 {

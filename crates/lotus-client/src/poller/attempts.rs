@@ -26,7 +26,11 @@ impl AttemptWindow {
         self.attempts.retain(|attempt| attempt.0 != key);
     }
 
-    pub fn is_full(&self, now: u64) -> bool {
-        self.attempts.len() == MAX_ATTEMPT_COUNT && now < self.attempts[0].1 + MAX_ATTEMPT_AGE_NS
+    /// Returns the time from which another attempt may start, unless one ends before.
+    pub fn get_opening_time(&self) -> u64 {
+        match self.attempts.len() {
+            MAX_ATTEMPT_COUNT => self.attempts[0].1 + MAX_ATTEMPT_AGE_NS,
+            _ => 0,
+        }
     }
 }

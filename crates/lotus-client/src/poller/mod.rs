@@ -2,27 +2,30 @@
 
 mod attempts;
 mod connect_queue;
+mod output;
 mod send_budget;
+mod timers;
 
 use crate::{
-    Command, ConnectionId, ReconnectPriority, StateMachine,
+    ConnectionId, ReconnectPriority, StateMachine,
     gateways::get_abandonment_count,
     machine::convert_to_ns,
     socket::{BufferedSocket, ReadStatus},
 };
 use connect_queue::{ConnectQueue, QueueKey};
 use lotus_tls::{TlsClient, TlsOptions};
-use lotus_types::SendLimiter;
-use mio::{Events, Interest, Poll, Token};
+use lotus_types::{SendLimiter, prefetch};
+use mio::{Events, Poll, Token};
 use send_budget::SendBudget;
 use slab::Slab;
+use smallvec::SmallVec;
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
+    collections::VecDeque,
     io,
     net::SocketAddr,
     time::{Duration, Instant, SystemTime},
 };
+use timers::{MachineTimers, TimerHeap};
 
 /// Most bytes read from one socket in one iteration.
 const READ_LENGTH: usize = 256 * 1024;
@@ -32,15 +35,17 @@ const READY_CAPACITY: usize = 1024;
 /// iteration. Doing all at once would delay the requests of the other machines.
 const SWEEP_BATCH_LENGTH: usize = 64;
 const CLOSE_BATCH_LENGTH: usize = 2;
+/// How many machines ahead of the one whose timer fires are prefetched.
+const TIMER_PREFETCH_DISTANCE: usize = 3;
+/// Up to this many machines stay in the CPU's cache, so prefetching them would only cost time.
+const MAX_CACHED_MACHINE_COUNT: usize = 128;
 
 #[derive(Debug)]
 struct Slot<M> {
     machine: M,
     /// Each open connection with its key in `Poller::connections`.
-    connection_keys: Vec<(ConnectionId, usize)>,
-    /// The machine's live entry in `Poller::timers`. It may be earlier than its deadline, so that
-    /// a deadline that moves later costs nothing.
-    timer: Option<u64>,
+    connection_keys: SmallVec<[(ConnectionId, usize); 2]>,
+    timers: MachineTimers,
     is_dirty: bool,
     /// Its entry in `Poller::connect_queue`.
     queue_key: Option<QueueKey>,
@@ -70,18 +75,22 @@ pub struct Poller<M: StateMachine> {
     ready: Events,
     slots: Vec<Slot<M>>,
     connections: Slab<Connection>,
-    dirty_indexes: Vec<usize>,
+    /// The dirty machines that had sent within the last few milliseconds, and the others.
+    busy_indexes: Vec<usize>,
+    quiet_indexes: VecDeque<usize>,
     send_budget: SendBudget,
     readable_keys: Vec<usize>,
     /// Connection attempts that failed at once, for the next iteration to report.
     failed_attempts: Vec<(usize, ConnectionId)>,
-    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    timers: TimerHeap,
     connect_queue: ConnectQueue,
     abandonment_count: u64,
     /// The machines below this index have yet to be checked since `abandonment_count` changed.
     sweep_index: usize,
     /// Sockets that the peer has closed.
     closed_keys: Vec<usize>,
+    /// Empty between iterations.
+    due_timers: Vec<(u64, usize)>,
     scratch: Vec<u8>,
     events: Vec<M::Event>,
     connection_count: u64,
@@ -120,15 +129,17 @@ impl<M: StateMachine> Poller<M> {
             ready: Events::with_capacity(READY_CAPACITY),
             slots: Vec::new(),
             connections: Slab::new(),
-            dirty_indexes: Vec::new(),
+            busy_indexes: Vec::new(),
+            quiet_indexes: VecDeque::new(),
             send_budget: SendBudget::default(),
             readable_keys: Vec::new(),
             failed_attempts: Vec::new(),
-            timers: BinaryHeap::new(),
+            timers: TimerHeap::default(),
             connect_queue: ConnectQueue::default(),
             abandonment_count: get_abandonment_count(),
             sweep_index: 0,
             closed_keys: Vec::new(),
+            due_timers: Vec::new(),
             scratch: vec![0; READ_LENGTH],
             events: Vec::new(),
             connection_count: 0,
@@ -149,8 +160,8 @@ impl<M: StateMachine> Poller<M> {
         machine.share_directory();
         let slot = Slot {
             machine,
-            connection_keys: Vec::new(),
-            timer: None,
+            connection_keys: SmallVec::new(),
+            timers: MachineTimers::default(),
             is_dirty: false,
             queue_key: None,
             send_limiter: SendLimiter::default(),
@@ -176,6 +187,15 @@ impl<M: StateMachine> Poller<M> {
         &mut self.slots[index].machine
     }
 
+    /// Starts loading the machine at `index` into the CPU's cache. With thousands of machines, a
+    /// batch of requests is sent faster if this is first called for the machine of each.
+    #[inline]
+    pub fn prefetch_machine(&self, index: usize) {
+        if self.slots.len() > MAX_CACHED_MACHINE_COUNT {
+            prefetch(&self.slots[index]);
+        }
+    }
+
     /// Returns the latest socket error and its peer. Machines see such an error only as a close.
     pub fn get_last_error(&self) -> Option<&(SocketAddr, io::Error)> {
         self.last_error.as_ref()
@@ -184,48 +204,6 @@ impl<M: StateMachine> Poller<M> {
     /// Executes the commands of every machine that has changed.
     pub fn flush(&mut self) {
         self.flush_machines(false);
-    }
-
-    /// With `may_gather`, leaves out the machines that have sent too recently, and the quiet ones
-    /// beyond the budget of one iteration.
-    fn flush_machines(&mut self, may_gather: bool) {
-        let (mut dirty_indexes, now) = (std::mem::take(&mut self.dirty_indexes), self.get_time());
-        let limit = self.send_budget.start_flush(now, dirty_indexes.len());
-        let mut budget = limit.filter(|_| may_gather).unwrap_or(usize::MAX);
-        if dirty_indexes.len() > budget {
-            // One send of a busy machine carries many requests, so those go first.
-            dirty_indexes
-                .sort_by_key(|&index| !self.slots[index].send_limiter.has_recent_send(now));
-        }
-        dirty_indexes.retain(|&index| {
-            let limiter = &self.slots[index].send_limiter;
-            let is_quiet = !limiter.has_recent_send(now);
-            if may_gather && (now < limiter.get_send_time(1) || is_quiet && budget == 0) {
-                return true;
-            }
-            self.execute_commands(index, now);
-            let slot = &mut self.slots[index];
-            slot.is_dirty = false;
-            if is_quiet && slot.send_limiter.has_recent_send(now) {
-                budget -= 1;
-            }
-            if slot.queue_key.is_some() {
-                slot.queue_key =
-                    self.connect_queue.update_machine(index, &slot.machine, slot.queue_key);
-            }
-            let deadline = match slot.queue_key {
-                Some(_) => slot.machine.get_deadline_without_connecting(),
-                None => slot.machine.get_next_deadline(),
-            };
-            if let Some(deadline) = deadline
-                && slot.timer.is_none_or(|timer| deadline < timer)
-            {
-                slot.timer = Some(deadline);
-                self.timers.push(Reverse((deadline, index)));
-            }
-            false
-        });
-        self.dirty_indexes = dirty_indexes;
     }
 
     /// Runs one iteration: flushes, waits for input or a machine's timer, and passes each event to
@@ -252,30 +230,27 @@ impl<M: StateMachine> Poller<M> {
         }
         self.wait_for_sockets(timeout)?;
         // Input comes before timers, so that a response that has arrived does not time out.
-        let mut readable_keys = std::mem::take(&mut self.readable_keys);
+        let readable_keys = SmallVec::<[usize; 64]>::from_iter(self.readable_keys.drain(..));
         // A TLS handshake takes about 0.4 ms, so only one per iteration delays the other machines.
         let mut has_run_handshake = false;
-        readable_keys.retain(|&key| {
+        for (position, &key) in readable_keys.iter().enumerate() {
+            // The system call for this connection hides the cache misses of the next one.
+            if let Some(&next_key) = readable_keys.get(position + 1) {
+                self.prefetch_machine(self.connections[next_key].machine_index);
+            }
             let is_deferred = self.connections[key].socket.is_handshaking()
                 && std::mem::replace(&mut has_run_handshake, true);
-            is_deferred || self.read_connection(key, &mut handle_event)
-        });
-        self.readable_keys = readable_keys;
+            if is_deferred || self.read_connection(key, &mut handle_event) {
+                self.readable_keys.push(key);
+            }
+        }
 
         let now = self.get_time();
         while let Some((index, id)) = self.failed_attempts.pop() {
             self.slots[index].machine.handle_close(now, id, &mut self.events);
             self.deliver_events(index, now, &mut handle_event);
         }
-        while let Some(&Reverse((time, index))) = self.timers.peek()
-            && time <= now
-        {
-            self.timers.pop();
-            if self.slots[index].timer.take_if(|timer| *timer == time).is_some() {
-                self.fire_timer(index, now);
-                self.deliver_events(index, now, &mut handle_event);
-            }
-        }
+        self.fire_due_timers(now, &mut handle_event);
         // Starting handshakes faster than they finish would expire their login timeouts.
         if !has_run_handshake && let Some(index) = self.connect_queue.pop_due_machine(now) {
             let slot = &mut self.slots[index];
@@ -297,6 +272,24 @@ impl<M: StateMachine> Poller<M> {
         (self.sweep_index..end_index).for_each(|index| self.mark_dirty(index));
     }
 
+    /// A timer that becomes due meanwhile fires in the next iteration.
+    fn fire_due_timers(&mut self, now: u64, handle_event: &mut impl FnMut(usize, u64, M::Event)) {
+        let mut entries = std::mem::take(&mut self.due_timers);
+        entries.extend(std::iter::from_fn(|| self.timers.pop_due_entry(now)));
+        entries.iter().take(TIMER_PREFETCH_DISTANCE).for_each(|it| self.prefetch_machine(it.1));
+        for (position, &(time, index)) in entries.iter().enumerate() {
+            entries
+                .get(position + TIMER_PREFETCH_DISTANCE)
+                .inspect(|it| self.prefetch_machine(it.1));
+            if self.slots[index].timers.remove_entry(time) {
+                self.fire_timer(index, now);
+                self.deliver_events(index, now, handle_event);
+            }
+        }
+        entries.clear();
+        self.due_timers = entries;
+    }
+
     /// Runs the timer of the machine at `index`, and queues a connection attempt that must wait.
     fn fire_timer(&mut self, index: usize, now: u64) {
         let Slot { machine, queue_key, .. } = &mut self.slots[index];
@@ -312,24 +305,23 @@ impl<M: StateMachine> Poller<M> {
     }
 
     fn wait_for_sockets(&mut self, mut timeout: Duration) -> io::Result<()> {
-        let is_window_full =
-            !self.connect_queue.is_empty() && self.connect_queue.attempts.is_full(self.get_time());
-        if is_window_full {
-            timeout = timeout.min(Duration::from_millis(1));
-        }
+        let next_time = self.connect_queue.get_next_connect_time();
+        let next_time = next_time.into_iter().chain(self.timers.get_next_time()).min();
         if !self.readable_keys.is_empty()
             || !self.failed_attempts.is_empty()
-            || !(self.connect_queue.is_empty() || is_window_full)
             || !self.closed_keys.is_empty()
             || self.sweep_index > 0
         {
             timeout = Duration::ZERO;
-        } else if let Some(Reverse((time, _))) = self.timers.peek() {
+        } else if let Some(time) = next_time.filter(|_| !timeout.is_zero()) {
             timeout = timeout.min(Duration::from_nanos(time.saturating_sub(self.get_time())));
         }
         match self.poll.poll(&mut self.ready, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
+        }
+        for event in &self.ready {
+            self.connections.get(event.token().0).map(prefetch);
         }
         for event in &self.ready {
             let Token(key) = event.token();
@@ -358,6 +350,7 @@ impl<M: StateMachine> Poller<M> {
         let connection = &mut self.connections[key];
         let (index, id) = (connection.machine_index, connection.id);
         let slot = &mut self.slots[index];
+        slot.machine.prefetch_buffers();
         let mut input_time = None;
         let result = connection.socket.read(&mut self.scratch, |bytes| {
             let now = *input_time.insert(self.clock.get_time());
@@ -379,7 +372,7 @@ impl<M: StateMachine> Poller<M> {
         }
         if is_closed {
             self.closed_keys.push(key);
-            slot.connection_keys.retain(|&(other_id, _)| other_id != id);
+            slot.connection_keys.retain(|&mut (other_id, _)| other_id != id);
             slot.machine.handle_close(now, id, &mut self.events);
         }
         self.deliver_events(index, now, handle_event);
@@ -392,74 +385,12 @@ impl<M: StateMachine> Poller<M> {
         now: u64,
         handle_event: &mut impl FnMut(usize, u64, M::Event),
     ) {
-        self.mark_dirty(index);
-        self.events.drain(..).for_each(|event| handle_event(index, now, event));
-    }
-
-    fn execute_commands(&mut self, index: usize, now: u64) {
-        let Slot { machine, connection_keys, send_limiter, .. } = &mut self.slots[index];
-        machine.drain_commands(|command| match command {
-            Command::Connect(id, address) => {
-                self.connection_count += 1;
-                let entry = self.connections.vacant_entry();
-                match open_socket(
-                    &self.poll,
-                    &self.tls,
-                    entry.key(),
-                    address,
-                    self.connection_count,
-                ) {
-                    Ok(socket) => {
-                        if self.tls.is_enabled() {
-                            self.connect_queue.attempts.start_attempt(entry.key(), now);
-                        }
-                        connection_keys.push((id, entry.key()));
-                        entry.insert(Connection {
-                            socket,
-                            address,
-                            machine_index: index,
-                            id,
-                            is_readable: false,
-                            is_closing: false,
-                        });
-                    }
-                    Err(error) => {
-                        self.last_error = Some((address, error));
-                        self.failed_attempts.push((index, id));
-                    }
-                }
-            }
-            Command::Send(id, bytes) => {
-                let Some(&(_, key)) = connection_keys.iter().find(|entry| entry.0 == id) else {
-                    return;
-                };
-                let connection = &mut self.connections[key];
-                send_limiter.record_send(now);
-                // The peer's last messages, such as its logout, are still read.
-                if !connection.is_closing
-                    && let Err(error) = connection.socket.write(bytes)
-                {
-                    self.last_error = Some((connection.address, error));
-                    connection.is_closing = true;
-                    connection.mark_readable(key, &mut self.readable_keys);
-                }
-            }
-            Command::Close(id) => {
-                if let Some(position) = connection_keys.iter().position(|entry| entry.0 == id) {
-                    let (_, key) = connection_keys.swap_remove(position);
-                    self.connect_queue.attempts.end_attempt(key);
-                    if self.connections.remove(key).is_readable {
-                        self.readable_keys.retain(|&other_key| other_key != key);
-                    }
-                }
-            }
-        });
-    }
-
-    fn mark_dirty(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.slots[index].is_dirty, true) {
-            self.dirty_indexes.push(index);
+        // The machine is in the CPU's cache now, and may not be at the next flush.
+        match self.slots[index].machine.has_commands() {
+            true => self.mark_dirty(index),
+            false => self.schedule_machine(index),
         }
+        self.events.drain(..).for_each(|event| handle_event(index, now, event));
     }
 }
 
@@ -469,18 +400,4 @@ impl Connection {
             readable_keys.push(key);
         }
     }
-}
-
-fn open_socket(
-    poll: &Poll,
-    tls: &TlsClient,
-    key: usize,
-    address: SocketAddr,
-    connection_number: u64,
-) -> io::Result<BufferedSocket> {
-    let mut socket =
-        BufferedSocket::connect(address, tls.start_session(address)?, connection_number)?;
-    let interests = Interest::READABLE | Interest::WRITABLE;
-    poll.registry().register(&mut socket.stream, Token(key), interests)?;
-    Ok(socket)
 }

@@ -16,6 +16,10 @@ pub(crate) struct SendBudget {
 }
 
 impl SendBudget {
+    pub fn get_last_flush_time(&self) -> u64 {
+        self.last_flush_time
+    }
+
     /// Returns the most quiet machines that may send at `now`, or `None` if all must.
     pub fn start_flush(&mut self, now: u64, changed_count: usize) -> Option<usize> {
         if now - std::mem::replace(&mut self.last_flush_time, now) > MAX_SPIN_GAP_NS {

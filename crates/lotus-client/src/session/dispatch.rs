@@ -176,8 +176,18 @@ impl StateMachine for SessionState {
         self.demand.request_count
     }
 
+    #[inline]
+    fn prefetch_buffers(&self) {
+        self.ledger.prefetch_buffers();
+    }
+
     fn share_directory(&mut self) {
         self.set_directory(self.selector.directory.share_with_process());
+    }
+
+    #[inline]
+    fn has_commands(&self) -> bool {
+        !self.commands.is_empty()
     }
 
     fn drain_commands(&mut self, execute: impl FnMut(Command<'_>)) {

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::DisconnectReason;
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
-use lotus_types::{GenerationId, PartitionId, Report, RequestId, Symbol};
+use lotus_types::{GenerationId, PartitionId, Report, RequestId, Symbol, prefetch};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -25,6 +25,8 @@ pub(super) struct Ledger {
     skips_replay: bool,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
+    /// How many of them are `false`.
+    replaying_count: u16,
     /// What the first login was issued. This instance has assigned every id from it up to
     /// `position.last_request_id`, and no other client has any of them.
     first_request_id: Option<RequestId>,
@@ -45,8 +47,17 @@ impl Ledger {
             has_attached: false,
             skips_replay,
             is_replayed: Vec::new(),
+            replaying_count: 0,
             first_request_id: None,
         }
+    }
+
+    /// Starts loading what [`handle_report`](Self::handle_report) reads for the oldest request.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        let entry = self.outstanding.get_oldest_entry();
+        let index = entry.map_or(0, |entry| usize::from(entry.partition.0));
+        self.position.last_report_numbers.get(index).map(prefetch);
     }
 
     /// Returns whether a partition that the next login omits starts at that login.
@@ -103,6 +114,7 @@ impl Ledger {
             }
             numbers.resize(partition_count.into(), 0);
             self.is_replayed = vec![false; partition_count.into()];
+            self.replaying_count = partition_count;
             if self.first_request_id.is_none() {
                 self.first_request_id = Some(first_request_id);
                 self.position.last_request_id = RequestId(first_request_id.0 - 1);
@@ -112,7 +124,7 @@ impl Ledger {
     }
 
     pub fn is_replay_complete(&self) -> bool {
-        self.is_replayed.iter().all(|&is_replayed| is_replayed)
+        self.replaying_count == 0
     }
 
     pub fn is_partition_replayed(&self, partition: PartitionId) -> bool {
@@ -230,7 +242,8 @@ impl Ledger {
         let mut is_outcome = false;
         if let Some(request_id) = report.kind.get_request_id() {
             // A report that precedes `ReplayComplete` is older than this connection.
-            let is_replayed = self.is_replayed[usize::from(partition.0)];
+            let is_replayed =
+                self.is_replay_complete() || self.is_replayed[usize::from(partition.0)];
             let is_match = |entry: &Entry| {
                 entry.partition == partition && (is_replayed || entry.status == Status::InDoubt)
             };
@@ -265,6 +278,7 @@ impl Ledger {
             return Err(report_gap(partition, last_number, last_report_number, events));
         }
         self.is_replayed[usize::from(partition.0)] = true;
+        self.replaying_count -= 1;
         self.outstanding.void(partition, |request_id| {
             events.push(SessionEvent::Voided { partition, request_id });
         });

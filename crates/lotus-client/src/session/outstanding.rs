@@ -45,6 +45,10 @@ impl OutstandingRequests {
         self.entries.iter().filter(|entry| entry.status != Status::Resolved)
     }
 
+    pub fn get_oldest_entry(&self) -> Option<&Entry> {
+        self.entries.front()
+    }
+
     pub fn contains(&self, request_id: RequestId) -> bool {
         self.find_index(request_id)
             .is_some_and(|index| self.entries[index].status != Status::Resolved)
