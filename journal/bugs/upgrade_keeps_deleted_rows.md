@@ -1,6 +1,6 @@
 # The upgrade keeps a deleted row that 0.1.0 had changed
 
-Status: open. The account below did not end it: a login whose row was deleted under 0.1.0 stays active if the venue has passed through 0.3.0. `tests/known-issues/admitted/upgrade_keeps_deleted_rows.py` is expected to fail.
+Status: open until the finalization, before which no fix exists. `tests/known-issues/admitted/upgrade_keeps_deleted_rows.py` is expected to fail.
 
 - **Found by:** the independent test of the operations area.
 - **Symptom:** Under 0.1.0 a login got a new secret, and an instrument a new tick size. Their rows were deleted, and after the
@@ -15,4 +15,10 @@ Status: open. The account below did not end it: a login whose row was deleted un
   another operator has added, and suspending it would halt a live venue. So `upgrade finalize` refuses while an active login or instrument has no row, until it is revoked or
   `write-files` keeps it. It checks every venue, because a restore or a promotion hides which release created one. The login stays valid until the operator has decided, so the
   reproduction, which only starts the nodes, is replaced by `finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade`.
-- **Tests:** `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.
+- **Through a standby site:** a tester avoided that refusal with `standby create`, which writes a row for every record, and a switchover. Until the finalization that command now makes the
+  same check. For a site that an earlier release has created, `finalize` also checks the other site's directory, if that is on the same machine and names no creating release.
+  A restore already locks each login that the original logins file lacks, or needs `--unconfirmed-logins`.
+- **No fix exists before the finalization:** in one run, 0.1.0 replaces a login's secret and the operator deletes its row. In the other, `add-login` of 0.1.0 stores the same record and never writes a row. Both
+  pass through 0.3.0 and 0.4.0, which keep the login active, and then start a rolling upgrade. Every node and directory has the same bytes. The first run must refuse the login. The second must
+  keep it trading, because 0.4.0 promises an upgrade that members do not notice and that can be reversed. Only the operator can decide, and the finalization is the first step that can wait for that.
+- **Tests:** `finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row`, `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.

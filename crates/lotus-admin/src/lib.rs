@@ -9,6 +9,7 @@ mod cpus;
 mod create;
 mod day_parts;
 mod fault;
+mod fence_terms;
 mod incomplete_days;
 mod inspection;
 mod interrupt;
@@ -42,6 +43,7 @@ pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;
 pub use fault::{CrashTarget, NodeFault, PeerDelay, PeerLoss};
+pub use fence_terms::FenceTerms;
 pub use inspection::{
     InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, NodeSample, SampleCursor, TradeView,
     has_traded,
@@ -71,9 +73,9 @@ pub use recovery::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse, s
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
     ReferenceFiles, ReferenceVersions, UnconfirmedLogins, check_firm_unused, check_login_firms,
-    commit_changes_since, commit_reference_changes, delist_instrument, fetch_reference_version,
-    is_new_firm, load_initial_records, prepare_settings_change, read_reference_records,
-    record_sample_files, wait_for_reference_version,
+    check_missing_rows, commit_changes_since, commit_reference_changes, delist_instrument,
+    fetch_reference_version, is_new_firm, load_initial_records, prepare_settings_change,
+    read_reference_records, record_sample_files, wait_for_reference_version,
 };
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};

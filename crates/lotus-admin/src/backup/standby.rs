@@ -8,7 +8,8 @@ use crate::copies::JournalCopy;
 use crate::create::found_cluster;
 use crate::standby::{retry_until, write_site_files};
 use crate::{
-    ClusterStatus, LocalClusterOptions, SiteLink, SiteView, list_peer_nodes, reserve_addresses,
+    ClusterStatus, Directory, LocalClusterOptions, SiteLink, SiteView, check_missing_rows,
+    list_peer_nodes, reserve_addresses,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, Founding, NodeConfig, ReferenceData, Settings};
@@ -20,6 +21,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The first cluster version whose finalization has required a decision on each record without a row.
+const FIRST_ROW_CHECKED_VERSION: u16 = 5;
 
 /// The parameters of [`create_standby_site`].
 pub struct StandbyOptions<'a> {
@@ -86,6 +89,13 @@ pub fn create_standby_site(
         let site = SiteView::fetch(primary)?;
         site.check_trading().map(|()| site)
     })?;
+    // A later version would finalize the primary site's upgrade at the first switchover.
+    let initial_version = ClusterStatus::fetch(primary, PRIMARY_TIMEOUT).get_cluster_version();
+    let initial_version = initial_version.context("the primary site does not answer")?;
+    // The new files have a row for every record, so `upgrade finalize` would find none missing there.
+    if initial_version < FIRST_ROW_CHECKED_VERSION {
+        check_missing_rows(primary, &Directory::fetch_with_logins(primary)?)?;
+    }
     // A restored ledger keeps the epoch of the site that wrote the backup.
     let ledger_epoch = site.partitions.values().map(|status| status.site.epoch).max();
     let epoch = site.record.as_ref().map_or(ledger_epoch.unwrap_or(0) + 1, |record| record.epoch);
@@ -123,9 +133,6 @@ pub fn create_standby_site(
         (addresses, _reservations) = blocks.collect::<Result<_>>()?;
         nodes = Founding::new(&addresses).nodes;
     }
-    // A later version would finalize the primary site's upgrade at the first switchover.
-    let initial_version = ClusterStatus::fetch(primary, PRIMARY_TIMEOUT).get_cluster_version();
-    let initial_version = initial_version.context("the primary site does not answer")?;
     let cluster_options = LocalClusterOptions {
         node_count: nodes.len().try_into()?,
         partition_count: Some(primary.partition_count),

@@ -32,6 +32,27 @@ use std::time::Duration;
 /// The most changes in the body of `POST /reference/changes`.
 pub const MAX_CHANGE_COUNT: usize = 1024;
 
+/// The most records that the error of [`check_missing_rows`] names.
+const MAX_NAMED_ROW_COUNT: usize = 10;
+
+/// Fails if a login or an instrument can trade in `directory`, and has no row in the files of `config`.
+/// Releases 0.2.0 and 0.3.0 kept those whose rows were deleted under 0.1.0, and only the operator can
+/// tell them from added ones.
+pub fn check_missing_rows(config: &ClusterConfig, directory: &Directory) -> Result<()> {
+    let keys = ReferenceFiles::load(config)?.list_missing_rows(directory);
+    let names = Vec::from_iter(keys.iter().take(MAX_NAMED_ROW_COUNT).map(ToString::to_string));
+    ensure!(
+        keys.is_empty(),
+        "the files beside {} have no row for {} active logins and instruments, such as {}; `lotus admin \
+         apply-files` lists them. Use `revoke-login` or `delist-instrument` for each that you had \
+         deleted, and then `lotus admin write-files` with that directory to keep the others",
+        config.path.display(),
+        keys.len(),
+        names.join(", ")
+    );
+    Ok(())
+}
+
 /// The answer to `GET /reference/versions`.
 #[derive(Serialize, Deserialize)]
 pub struct ReferenceVersions {

@@ -138,8 +138,8 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     venue.verify_journals();
 }
 
-#[test]
-fn lists_the_unconfirmed_requests_of_a_survivor_and_requires_a_choice() {
+/// Kills the returned standbys of a leader that has logged order 2, and has not committed it.
+fn start_with_unconfirmed_order() -> (Venue, Vec<u16>) {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
     let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
     let leader = venue.wait_until_replicated().partitions[partition].leader.unwrap();
@@ -157,6 +157,32 @@ fn lists_the_unconfirmed_requests_of_a_survivor_and_requires_a_choice() {
         let answer = status.nodes[usize::from(leader)].status.to_string();
         !answer.contains(r#""can_force_sole_voter":false"#)
     });
+    (venue, standbys)
+}
+
+#[test]
+fn asks_whether_a_group_has_resumed_if_the_fence_terms_are_missing_or_a_copy() {
+    let (venue, _) = start_with_unconfirmed_order();
+    let (directory, copy) = (venue.directory.path(), tempfile::tempdir().unwrap());
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        if entry.path().is_file() {
+            fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+        }
+    }
+    fs::remove_file(directory.join("fence-terms.json")).unwrap();
+    let command = "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep";
+
+    for directory in [directory, copy.path()] {
+        let text = crate::common::run_lotus(command, directory, 2);
+        assert!(text.contains("is missing or a copy"), "{text}");
+    }
+
+    venue.run_operator_command(&format!("{command} --was-resumed-without yes"), 0);
+}
+
+#[test]
+fn lists_the_unconfirmed_requests_of_a_survivor_and_requires_a_choice() {
+    let (venue, standbys) = start_with_unconfirmed_order();
 
     let command = "admin force-recovery --majority-lost --accept-data-loss";
     let text = venue.run_operator_command(command, 2);

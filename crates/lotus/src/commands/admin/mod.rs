@@ -1,7 +1,6 @@
 //! `lotus admin`, with one module per topic.
 
 mod directory;
-mod fence_terms;
 mod market;
 mod members;
 pub mod nodes;

@@ -7,14 +7,13 @@ use self::survivors::{
     Survivor, find_snapshot_holders, find_survivors, find_unrecoverable_partitions, list_replicas,
 };
 use self::unconfirmed::{Choice, resolve_requests};
-use super::fence_terms::send_fence_terms;
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use crate::output::{open_text_output, print_json};
 use anyhow::{Result, bail, ensure};
 use lotus_admin::{
-    AdminClient, ClusterStatus, ForceRecoveryRequest, PartitionSummary, load_cluster_config,
-    start_recovery,
+    AdminClient, ClusterStatus, FenceTerms, ForceRecoveryRequest, PartitionSummary,
+    load_cluster_config, start_recovery,
 };
 use lotus_config::ClusterConfig;
 use lotus_transport::{CONTROL_GROUP, Recovery};
@@ -61,6 +60,10 @@ pub struct ForceRecoveryArguments {
     /// What happens to requests that may have been either acknowledged or refused; required if there are any
     #[arg(long = "unconfirmed", value_name = "CHOICE")]
     choice: Option<Choice>,
+    /// Whether `resume-without` has named a running node since that last followed a leader; required if
+    /// DIR's fence-terms.json is missing or a copy, and a log ends with entries of unknown outcome
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new())]
+    was_resumed_without: Option<bool>,
     /// How long to wait until the partitions have a leader
     #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
     timeout_seconds: u64,
@@ -117,9 +120,10 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     });
     holders.iter().try_for_each(|holder| writeln!(output, "{holder}"))?;
     confirm_data_loss(&mut output, arguments)?;
-    send_fence_terms(&arguments.directory, config, &status)?;
-    let needs_override = !control_replicas.is_empty()
-        || waiting().any(|partition| partition.find_node_awaiting_choice().is_none());
+    let overridden = waiting().filter(|it| it.find_node_awaiting_choice().is_none());
+    let overridden_ids = Vec::from_iter(overridden.map(|partition| partition.id.0));
+    send_fence_terms(config, arguments, &status, &overridden_ids)?;
+    let needs_override = !control_replicas.is_empty() || !overridden_ids.is_empty();
     let start = || start_recovery(config, &status, arguments.get_timeout());
     let recovery = needs_override.then(start).transpose()?;
     recovery.iter().try_for_each(|it| force_sole_voters(config, &status, &holders, *it))?;
@@ -214,6 +218,37 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
     Ok(())
 }
 
+/// Must precede an override of the groups `ids`. Fails if it decides the numbers of a partition's
+/// reports, and neither the files nor the operator say whether the group has resumed.
+fn send_fence_terms(
+    config: &ClusterConfig,
+    arguments: &ForceRecoveryArguments,
+    status: &ClusterStatus,
+    ids: &[u16],
+) -> Result<()> {
+    let mut terms = FenceTerms::read(config)?;
+    let undecided_replica = list_replicas(status).into_iter().find(|(group, _, replica)| {
+        *group != CONTROL_GROUP
+            && ids.contains(&group.0)
+            && replica.last_index > replica.commit_index
+    });
+    match (arguments.was_resumed_without, undecided_replica) {
+        (Some(true), _) => {
+            terms.add_resumptions(status.iterate_groups().filter(|it| ids.contains(&it.id.0)));
+        }
+        (None, Some((group, node, _))) if !terms.is_complete => bail!(UsageError(format!(
+            "nothing was changed, because fence-terms.json in {} is missing or a copy. The log of \
+             partition {group} on node {node} ends with entries that the others may have replaced, if \
+             `resume-without` has named a running node since that last followed a leader. Add \
+             `--was-resumed-without no` to keep their report numbers, or `--was-resumed-without yes` \
+             to give them new ones",
+            arguments.directory.display()
+        ))),
+        _ => {}
+    }
+    terms.send_terms(config, status)
+}
+
 fn force_sole_voters(
     config: &ClusterConfig,
     status: &ClusterStatus,
@@ -264,7 +299,8 @@ fn force_survivors(
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
     if !survivors.is_empty() {
-        send_fence_terms(&arguments.directory, config, status)?;
+        let ids = Vec::from_iter(survivors.iter().map(|survivor| survivor.group.0));
+        send_fence_terms(config, arguments, status, &ids)?;
         let recovery = start_recovery(config, status, arguments.get_timeout())?;
         force_sole_voters(config, status, &survivors, recovery)?;
     }

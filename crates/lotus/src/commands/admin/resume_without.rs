@@ -1,11 +1,10 @@
 //! `lotus admin resume-without`.
 
-use super::fence_terms::store_fence_terms;
 use crate::commands::UsageError;
 use crate::output::{open_text_output, print_json};
 use anyhow::{Result, bail, ensure};
 use lotus_admin::{
-    AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary, load_cluster_config,
+    AdminClient, ClusterStatus, FenceTerms, PartitionSummary, ReplicaSummary, load_cluster_config,
 };
 use lotus_config::ClusterConfig;
 use serde_json::json;
@@ -128,7 +127,9 @@ fn resume_groups(
         let mut resumable_groups = groups.clone();
         resumable_groups.retain(|group| group.replicas.iter().any(|it| arguments.is_resumable(it)));
         arguments.check_moves(&resumable_groups)?;
-        store_fence_terms(&arguments.directory, &resumable_groups)?;
+        if !resumable_groups.is_empty() {
+            FenceTerms::update_files(config, &status, &resumable_groups)?;
+        }
         for group in resumable_groups {
             for replica in group.replicas.iter().filter(|it| arguments.is_resumable(it)) {
                 let address = status.nodes[usize::from(replica.node)].admin_address;

@@ -3,7 +3,10 @@
 use super::nodes::{open_cluster, wait_until};
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
-use lotus_admin::{ClusterStatus, Directory, NodeAdministration, ReferenceFiles};
+use lotus_admin::{
+    ClusterStatus, Directory, FenceTerms, NodeAdministration, check_missing_rows,
+    find_other_directory, load_cluster_config,
+};
 use lotus_config::ClusterConfig;
 use lotus_ledger::RULES_VERSION;
 use lotus_node::SiteRole;
@@ -13,8 +16,6 @@ use lotus_types::MAX_CLUSTER_VERSION;
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
-
-const MAX_NAMED_ROW_COUNT: usize = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -90,22 +91,15 @@ fn check_ledgers(status: &ClusterStatus, start: &ClusterStatus) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a login or an instrument without a row can trade. Releases 0.2.0 and 0.3.0 kept those whose
-/// rows were deleted under 0.1.0, and only the operator can tell them from added ones.
+/// Checks the files of this site, and those of the other if they may stem from 0.1.0: an earlier release
+/// has given a standby site a row for every record.
 fn check_rows(config: &ClusterConfig) -> Result<()> {
     let directory = Directory::fetch_with_logins(config)?;
-    let keys = ReferenceFiles::load(config)?.list_missing_rows(&directory);
-    let names = Vec::from_iter(keys.iter().take(MAX_NAMED_ROW_COUNT).map(ToString::to_string));
-    ensure!(
-        keys.is_empty(),
-        "the files beside {} have no row for {} active logins and instruments, such as {}; `lotus admin \
-         apply-files` lists them. Use `revoke-login` or `delist-instrument` for each that you had \
-         deleted, and then `lotus admin write-files` to keep the others",
-        config.path.display(),
-        keys.len(),
-        names.join(", ")
-    );
-    Ok(())
+    let other_config = find_other_directory(config).and_then(|path| load_cluster_config(&path));
+    let other_config = other_config.ok().filter(|other| other.creating_release.is_none());
+    std::iter::once(config)
+        .chain(&other_config)
+        .try_for_each(|it| check_missing_rows(it, &directory))
 }
 
 fn check_completion(status: &ClusterStatus) -> Result<()> {
@@ -186,6 +180,7 @@ fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Re
                 .and_then(|()| lotus_admin::check_other_site_version(&config, MAX_CLUSTER_VERSION))
                 .and_then(|()| wait_for_ledgers(&mut cluster, timeout_seconds))
                 .map_err(|error| error.context("nothing was changed"))?;
+            FenceTerms::update_files(&config, &cluster.status, &[])?;
             cluster.finalize_version(MAX_CLUSTER_VERSION)
         })?;
     } else if cluster.status.get_supported_version() > Some(MAX_CLUSTER_VERSION) {

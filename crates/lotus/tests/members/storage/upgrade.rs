@@ -1,7 +1,7 @@
 //! The upgrade from an earlier release keeps its history, and waits for most nodes.
 
 use super::fixture::{assign_free_ports, extract_fixture};
-use crate::common::{LOTUS, capture_output, create_command, run_lotus};
+use crate::common::{LOTUS, Workspace, capture_output, create_command, run_lotus};
 use crate::venue::*;
 use lotus_admin::LocalCluster;
 use lotus_journal::{FileSystem, OsFileSystem};
@@ -380,9 +380,31 @@ fn finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade() {
     let text = venue.run_operator_command("admin upgrade finalize", 1);
 
     assert!(text.contains("session 3") && text.contains("instrument OLD"), "{text}");
+    let creation = format!("standby create --from {} --dir west", venue.directory.path().display());
+    Workspace::new().assert_failure(&creation, 1, "session 3");
     venue.run_command("admin revoke-login 3", 0);
     let text = venue.run_operator_command("admin upgrade finalize", 1);
     assert!(!text.contains("session 3") && text.contains("instrument OLD"), "{text}");
     venue.run_operator_command("admin write-files", 0);
     venue.run_operator_command("admin upgrade finalize", 0);
+}
+
+/// Release 0.4.0 gives a standby site a row for every record, as `write-files` does here.
+#[test]
+fn finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+    let (path, standby) = (venue.directory.path().join("logins.csv"), Workspace::new());
+    let (rows, east) = (fs::read(&path).unwrap(), venue.directory.path().display());
+    venue.run_command("admin keep-login 3", 0);
+    venue.run_operator_command("admin write-files", 0);
+    standby.run_command(&format!("standby create --from {east} --dir west"));
+    fs::write(path, rows).unwrap();
+    standby.run_command("up --dir west --detach");
+    standby.run_command("standby switchover --dir west");
+
+    standby.assert_failure("admin upgrade finalize --dir west", 1, "session 3");
+
+    venue.run_operator_command("admin write-files", 0);
+    standby.run_command("admin upgrade finalize --dir west");
 }
