@@ -1,6 +1,6 @@
 # After `resume-without`, a return to an earlier machine lost a trade
 
-Status: open, narrowed to [cloned machines](container_move_is_not_marked.md)
+Status: fixed, also for [cloned machines](container_move_is_not_marked.md)
 
 - **Found by** the independent test of the consensus area.
 - **Symptom.** Node 0 was down, and node 1 moved to another machine and was resumed without it. After a trade node 2 died, node 1 returned to its first machine, and node 0 started. The two traded without that trade.

@@ -1,6 +1,6 @@
 # After a second disk loss, a catch-up discards the last copy of entries that nobody can confirm
 
-Status: open, narrowed
+Status: open only after a reboot, for which no fix exists
 
 - **Found by** a review of [the earlier fix](catch_up_discards_last_copy.md), and reproduced in the group simulation.
 - **Symptom.** Replica A is far behind. B loses its disk and recovers, and C loses its disk while B still backfills. The history between A's log and B's snapshot is then lost, as documented. The gap also included the last entries of A's log, whose commit A never learned. The books are right.
@@ -18,5 +18,9 @@ Status: open, narrowed
 - **Fix.** B's snapshot now [records every term](../snapshot-terms.md), which decides both histories. The argument above remains for sources without such a snapshot.
 - **Third fix.** A snapshot of formats 1 to 3 has no terms, and one that follows damage lacks those before it. The [term starts](many_terms_hide_deposed_requests.md) that every node gossips and stores now decide too: a committed start with the previous term P at index I proves the position (P, I − 1). Only starts of the replica's fork count, up to the source's next entry, are used, because others may be of a discarded history.
 - **No fix exists after a reboot.** A's machine has rebooted, no surviving snapshot has the terms, and no reachable node has the start of the term after P, as when an earlier release wrote that history. The two histories under "Why a rebooted A could not keep them" then leave the same bytes on every node, and P committed in only one. A keeps those entries in a `damaged-*` file.
-- **After a restart of only A's process a fix exists, and is not built.** A review refuted the proof for that case, because it compares only disks. In the first history A can resume its lineage, whose record proves that its disk was never replaced; in the second it cannot. So the record could keep the irrevocable position. The expected failure uses a power loss.
-- **Tests.** `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
+- **Fourth fix, after a restart of only A's process.** A review refuted the proof for that case, because it compares only disks. In the first history A can resume its lineage, and in the second it cannot. So the record in the machine's memory now has the irrevocable position, and a resumed replica adopts as much of it as its disk has.
+  - Argument: a resumed replica has had its durable entries at every vote and probe answer since it received them, which is all that the first fix asks of A. Entries that it had not synced are not restored. A replica that does not resume erases the position with the record.
+  - While the position follows the log, the record has only its term, so the steady path stores nothing. Each full flush updates it before any write or message, and every change of the term or the voters causes one. A fence term or an override clears it in the same way.
+  - 0.4.0 continues a record without updating the position. A start after it counts as a move, and drops the position.
+  - Resuming needs a quorum that holds A's id. If both others have lost their memory before A starts, A cannot exclude that it has run elsewhere, which is the case of a reboot.
+- **Tests.** `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process`, `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.

@@ -23,7 +23,7 @@ pub struct ReplicaOptions {
     /// The bytes of entries that a standby may leave unacknowledged.
     pub window_bytes: u64,
     /// The machine's memory in which a leader keeps the entries that it has sent before its own sync.
-    /// At least half of it is usable.
+    /// It grows by half of this whenever the disk lags by more.
     pub sent_entry_bytes: usize,
     /// The bytes of committed entries that start an archive job.
     pub archive_batch_bytes: u64,
@@ -81,6 +81,11 @@ impl ReplicaOptions {
     /// Returns the period of Raft heartbeats and of all other periodic work.
     pub(super) fn get_tick_interval(&self) -> Duration {
         self.election_timeout / TICKS_PER_TIMEOUT
+    }
+
+    /// Returns the initial length of each of the two buffers of `sent_entry_bytes`.
+    pub(super) fn get_sent_buffer_word_count(&self) -> usize {
+        self.sent_entry_bytes / 2 / size_of::<u64>()
     }
 
     /// Returns the distance between the election timers of voters of adjacent rank.

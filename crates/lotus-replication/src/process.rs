@@ -10,7 +10,7 @@ use lotus_runtime::{Context, ExitReason, Outcome, Process, Time, Waker};
 
 use super::chunk::ChunkContent;
 use super::compact::{CompactEntries, CompactHeader};
-use super::consensus::{PeerView, Replica};
+use super::consensus::{ClockSample, PeerView, Replica};
 use super::effects::EffectExecutor;
 use super::election_log::ElectionLog;
 use super::group::GroupState;
@@ -68,6 +68,7 @@ impl ReplicaProcess {
         }
         self.update_peers(&mut consensus, now);
         if matches!(message, Message::ProbeAnswer(_)) {
+            self.report_clocks(&mut consensus);
             consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
         }
         if let Message::ArchiveChunk(ChunkHeader { content: ChunkContent::Gap { .. }, .. }) =
@@ -143,6 +144,16 @@ impl ReplicaProcess {
         }
     }
 
+    fn report_clocks(&self, consensus: &mut Replica) {
+        let local_time_ms = self.services.system.get_wall_time() / 1_000_000;
+        for node in consensus.get_peer_nodes().iter() {
+            if let Some(time) = self.services.peers.find_linked_wall_time(node) {
+                let sample = ClockSample { local_time_ms, peer_time_ms: time / 1_000_000 };
+                consensus.handle_clock_sample(node, sample);
+            }
+        }
+    }
+
     fn publish_state(&mut self, current: Published) {
         let old = std::mem::replace(&mut self.published, current);
         if old.claimed_term != current.claimed_term {
@@ -211,6 +222,9 @@ impl ReplicaProcess {
         consensus.set_disk_level(self.services.journal.get_admission_level());
         if consensus.is_recovering() {
             consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
+        }
+        if consensus.is_tick_due(now) {
+            self.report_clocks(consensus);
         }
         self.executor.archiver.poll_jobs(consensus, now);
         consensus.flush(now, &mut self.executor);

@@ -59,9 +59,10 @@ impl Services {
                 MachineMemory::allocate(fallback_word_count)
             })
         };
+        let buffer_word_count = self.options.get_sent_buffer_word_count();
         MachineState {
             record: map_memory("lineage", RECORD_WORD_COUNT, RECORD_WORD_COUNT),
-            sent_entries: map_memory("sent", self.options.sent_entry_bytes / size_of::<u64>(), 0),
+            sent_entries: ["sent0", "sent1"].map(|name| map_memory(name, buffer_word_count, 0)),
             has_moved: self.archives.has_moved(group),
         }
     }

@@ -3,12 +3,13 @@
 //! On Linux they are mapped files in `/dev/shm/lotus-UID/HASH/`. The hash covers the boot id and the
 //! data directory's path, so the directory's lock gives one process the files. Losing them is safe.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once};
 use std::time::UNIX_EPOCH;
 
@@ -32,15 +33,37 @@ const OVERLAYFS_MAGIC: u64 = 0x794c_7630;
 pub struct MachineMemory(Arc<Backing>);
 
 enum Backing {
-    Heap { words: Box<[AtomicU64]>, clock_offset_ms: AtomicU64 },
-    File(memmap2::MmapRaw),
+    Heap { words: Box<[AtomicU64]>, word_count: AtomicUsize, clock_offset_ms: AtomicU64 },
+    File { map: memmap2::MmapRaw, path: PathBuf },
 }
 
 impl MachineMemory {
     /// Returns `word_count` words that last only as long as a handle does.
     pub fn allocate(word_count: usize) -> Self {
-        let words = (0..word_count).map(|_| AtomicU64::new(0)).collect();
-        Self(Arc::new(Backing::Heap { words, clock_offset_ms: AtomicU64::new(1) }))
+        Self::allocate_with_capacity(word_count, word_count)
+    }
+
+    /// Equals [`allocate`](Self::allocate), but the result can [grow](Self::resize) to `capacity` words.
+    pub fn allocate_with_capacity(word_count: usize, capacity: usize) -> Self {
+        let words = (0..capacity).map(|_| AtomicU64::new(0)).collect();
+        let (word_count, clock_offset_ms) = (word_count.into(), 1.into());
+        Self(Arc::new(Backing::Heap { words, word_count, clock_offset_ms }))
+    }
+
+    /// Changes the number of words, also for later processes. Added words have unspecified values.
+    /// Fails if the machine's memory is full, or if a file has another handle.
+    pub fn resize(&mut self, new_count: usize) -> io::Result<()> {
+        if let Backing::Heap { words, word_count, .. } = &*self.0 {
+            words.get(..new_count).ok_or(io::ErrorKind::StorageFull)?;
+            word_count.store(new_count, Relaxed);
+            return Ok(());
+        }
+        let Some(Backing::File { map, path }) = Arc::get_mut(&mut self.0) else {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        };
+        let file = OpenOptions::new().read(true).write(true).open(&*path)?;
+        *map = map_prefix(&file, path, new_count * size_of::<u64>())?;
+        file.set_len(map.len() as u64)
     }
 
     /// Returns the machine's wall clock minus its monotonic clock. The offset is constant until the
@@ -52,7 +75,9 @@ impl MachineMemory {
         };
         match &*self.0 {
             Backing::Heap { clock_offset_ms, .. } => clock_offset_ms.load(Relaxed),
-            Backing::File(_) => read_ms(ClockId::Realtime).abs_diff(read_ms(ClockId::Monotonic)),
+            Backing::File { .. } => {
+                read_ms(ClockId::Realtime).abs_diff(read_ms(ClockId::Monotonic))
+            }
         }
     }
 
@@ -72,10 +97,11 @@ impl MachineMemory {
     #[allow(unsafe_code)]
     pub fn get_words(&self) -> &[AtomicU64] {
         match &*self.0 {
-            Backing::Heap { words, .. } => words,
+            Backing::Heap { words, word_count, .. } => &words[..word_count.load(Relaxed)],
             // SAFETY: the mapping is page-aligned, lives as long as `self`, and is accessed only
-            // through atomics. Its file is allocated and private to this user, and never shrinks.
-            Backing::File(map) => unsafe {
+            // through atomics. Its file is allocated and private to this user, and shrinks only
+            // through a mutable reference to its only handle.
+            Backing::File { map, .. } => unsafe {
                 std::slice::from_raw_parts(map.as_mut_ptr().cast(), map.len() / size_of::<u64>())
             },
         }
@@ -115,12 +141,32 @@ fn read_machine_id(path: &Path) -> Option<Vec<u8>> {
     fs::read(path).ok().filter(|id| !is_in_image && !id.trim_ascii().is_empty())
 }
 
+/// Returns the identifiers under `sysfs` that a clone of the machine's disks does not take along: the
+/// firmware's UUID, which only root can read, and the addresses of the network devices.
+fn list_hardware_ids(sysfs: &Path) -> BTreeSet<Vec<u8>> {
+    let interfaces = fs::read_dir(sysfs.join("class/net")).into_iter().flatten().flatten();
+    // A container's own interface has no device, and can have the same address on each host.
+    let devices = interfaces.map(|entry| entry.path()).filter(|path| path.join("device").exists());
+    let paths = devices.map(|path| path.join("address"));
+    let paths = paths.chain([sysfs.join("class/dmi/id/product_uuid")]);
+    paths.filter_map(|path| fs::read(path).ok()).filter(|id| !id.trim_ascii().is_empty()).collect()
+}
+
+/// Returns what distinguishes the machine with the file system `root` from its clones, unless only
+/// the boot id does.
+fn identify_machine(root: &Path) -> Option<Vec<u8>> {
+    let machine_id = read_machine_id(&root.join("etc/machine-id"))?;
+    let hardware_ids = list_hardware_ids(&root.join("sys"));
+    (!hardware_ids.is_empty())
+        .then(|| hardware_ids.into_iter().flatten().chain(machine_id).collect())
+}
+
 /// Returns a hash of the machine's identity, and of the path and the inode of `data_directory`, which
-/// differs in a copy of the files. Without a machine id a reboot cannot be told from a move, so only
+/// differs in a copy of the files. Without that identity a reboot cannot be told from a move, so only
 /// then does it change the hash.
 pub(super) fn identify_location(data_directory: &Path) -> io::Result<String> {
     let mut hasher = blake3::Hasher::new();
-    match read_machine_id(Path::new("/etc/machine-id")) {
+    match identify_machine(Path::new("/")) {
         Some(id) => hasher.update(&id),
         None => hasher.update(OsFileSystem.read_boot_id()?.as_bytes()),
     };
@@ -184,18 +230,27 @@ pub(super) fn map_file(
     }
     fs::write(directory.join(ANCESTORS_NAME), format_ancestors(&data_directory)?)?;
     let mut options = OpenOptions::new();
-    let file = options.read(true).write(true).create(true).open(directory.join(name))?;
-    let length = word_count * size_of::<u64>();
-    let added_bytes = (length as u64).saturating_sub(file.metadata()?.len());
+    let path = directory.join(name);
+    let file = options.read(true).write(true).create(true).open(&path)?;
+    let length = (word_count * size_of::<u64>()).max(file.metadata()?.len() as usize);
+    let map = map_prefix(&file, &path, length)?;
+    Ok(MachineMemory(Arc::new(Backing::File { map, path })))
+}
+
+/// Allocates and maps the first `length` bytes of `file`, which is at `path`.
+fn map_prefix(file: &fs::File, path: &Path, length: usize) -> io::Result<memmap2::MmapRaw> {
+    let old_length = file.metadata()?.len();
+    let added_bytes = (length as u64).saturating_sub(old_length);
     if added_bytes > PAGE_BYTES
-        && OsFileSystem.read_available_bytes(&directory)? < added_bytes + RESERVED_BYTES
+        && OsFileSystem.read_available_bytes(path)? < added_bytes + RESERVED_BYTES
     {
         return Err(io::ErrorKind::StorageFull.into());
     }
     // A store to an unallocated page of a full file system would raise SIGBUS.
-    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, length as u64)?;
-    let map = memmap2::MmapOptions::new().len(length).map_raw(&file)?;
-    Ok(MachineMemory(Arc::new(Backing::File(map))))
+    if added_bytes > 0 {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), old_length, added_bytes)?;
+    }
+    memmap2::MmapOptions::new().len(length).map_raw(file)
 }
 
 /// Removes what the stopped node of `data_directory` has kept in memory, as a reboot does.
@@ -227,6 +282,23 @@ mod tests {
     }
 
     #[test]
+    fn keeps_the_words_and_the_length_of_a_resized_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_memory = || map_file(directory.path(), "a", 3).unwrap();
+        for word_count in [2000, 600] {
+            let mut memory = open_memory();
+            memory.resize(word_count).unwrap();
+            memory.get_words()[word_count - 1].store(7, Relaxed);
+            drop(memory);
+
+            let memory = open_memory();
+            assert_eq!(memory.get_words().len(), word_count);
+            assert_eq!(memory.get_words()[word_count - 1].load(Relaxed), 7);
+            assert!(memory.clone().resize(3).is_err());
+        }
+    }
+
+    #[test]
     fn reads_no_machine_id_from_a_missing_or_empty_file() {
         let directory = tempfile::tempdir_in(ROOT).unwrap();
         let path = directory.path().join("machine-id");
@@ -235,6 +307,27 @@ mod tests {
             fs::write(&path, text).unwrap();
             assert_eq!(read_machine_id(&path), expected);
         }
+    }
+
+    #[test]
+    fn distinguishes_clones_with_one_machine_id() {
+        let identify_clone = |files: &[(&str, &str)]| {
+            let root = tempfile::tempdir_in(ROOT).unwrap();
+            for (name, text) in [("etc/machine-id", "1f")].iter().chain(files) {
+                let path = root.path().join(name);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            }
+            identify_machine(root.path())
+        };
+        let (address, device) = ("sys/class/net/eth0/address", ("sys/class/net/eth0/device", ""));
+
+        for name in [address, "sys/class/dmi/id/product_uuid"] {
+            let [first, rebooted, clone] =
+                ["0a", "0a", "0b"].map(|id| identify_clone(&[(name, id), device]).unwrap());
+            assert!(first == rebooted && first != clone, "{name}");
+        }
+        assert_eq!(identify_clone(&[(address, "0a")]), None);
     }
 
     #[test]

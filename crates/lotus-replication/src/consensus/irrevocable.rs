@@ -12,8 +12,9 @@
 //! leader then skips to the next [fence term](get_next_fence_term), and a replica that adopts such a
 //! term withdraws what it has concluded about earlier ones.
 //!
-//! The argument holds only for this OS process, and only until an override. Unlike the
-//! [majority position](super::forcing::update_majority_position), this one is therefore never passed on.
+//! A standby that [resumes](super::lineage) has had its durable entries all along, so it takes the
+//! position from its record. The argument holds only for that lineage, and only until an override. Unlike
+//! the [majority position](super::forcing::update_majority_position), this one is never passed on.
 
 use lotus_journal::{LogPosition, get_fork_count};
 
@@ -44,17 +45,38 @@ pub fn update_irrevocable_position(core: &mut Core) {
     }
 }
 
-/// Returns the last position that no leader of the current fork count can replace, if one is known.
-pub fn find_irrevocable_position(core: &Core) -> Option<LogPosition> {
+/// Copies the position to the record. It must precede the writes and messages of a flush. The index is
+/// unbounded while it follows the log, so a steady period needs no update.
+pub fn store_irrevocable_position(core: &Core) {
+    if !core.gate.is_probing() {
+        let position = find_irrevocable_position(core).unwrap_or_default();
+        let index = if is_last_entry_irrevocable(core) { u64::MAX } else { position.index };
+        core.lineage.record_irrevocable_position(LogPosition { index, ..position });
+    }
+}
+
+/// Adopts the position of an earlier process, as far as the log has it. The disk must be current.
+pub fn restore_irrevocable_position(core: &mut Core) {
+    let (recorded, log) = (core.lineage.read_irrevocable_position(), core.raft.get_log_mut());
+    let position = log.find_possible_match(recorded).filter(|it| it.term == recorded.term);
+    log.irrevocable_position = log.irrevocable_position.max(position.filter(|it| it.term > 0));
+}
+
+fn is_last_entry_irrevocable(core: &Core) -> bool {
     let log = core.raft.get_log();
     let (last, configuration) = (log.get_last_position(), log.get_configuration());
-    let is_irrevocable = !core.gate.is_recovering()
+    !core.gate.is_recovering()
         && last.term == log.hard_state.term
         && last.term != log.led_term
         && configuration.get_voters().contains(core.env.node)
         && configuration.get_members().len() <= 3
-        && configuration == log.get_committed_configuration();
-    (is_irrevocable.then_some(last).or(log.irrevocable_position))
+        && configuration == log.get_committed_configuration()
+}
+
+/// Returns the last position that no leader of the current fork count can replace, if one is known.
+pub fn find_irrevocable_position(core: &Core) -> Option<LogPosition> {
+    let log = core.raft.get_log();
+    (is_last_entry_irrevocable(core).then(|| log.get_last_position()).or(log.irrevocable_position))
         .filter(|position| position.term >= log.get_fence_term())
         .filter(|position| get_fork_count(position.term) == get_fork_count(core.raft.get_term()))
 }

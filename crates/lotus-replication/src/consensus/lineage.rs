@@ -23,8 +23,9 @@
 //! A round without a holder, which an operator can allow, revokes no id there. A node that has moved
 //! may have left a valid record behind, so the operator must first declare that machine erased.
 //!
-//! A virtual machine that is reverted with its memory has an old record. Setting its wall clock then
-//! changes the offset from its monotonic clock, so a record with another offset counts as absent.
+//! A virtual machine that is reverted with its memory has an old record, which only its [clocks] show.
+
+mod clocks;
 
 use std::collections::BTreeMap;
 use std::slice::SliceIndex;
@@ -35,13 +36,16 @@ use lotus_journal::{LogPosition, MachineMemory, StoredGroup, get_fork_count};
 use lotus_transport::{MAX_NODE_COUNT, NodeSet};
 use lotus_types::NodeId;
 
+use self::clocks::ClockCheck;
 use super::core::Core;
 use super::recovery::{detect_data_loss, is_initial_state};
 use super::sent_entries::SentEntries;
 use super::transfer::Transfers;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, ProbeAnswer};
-use crate::options::TICKS_PER_TIMEOUT;
+use crate::options::ReplicaOptions;
+
+pub(crate) use self::clocks::ClockSample;
 
 /// The index of the id, which is 0 unless the record is valid.
 const ID_WORD: usize = 0;
@@ -57,10 +61,13 @@ const REQUIRED_TERM_WORD: usize = FIRST_PEER_WORD + PEER_WORD_COUNT * MAX_NODE_C
 const REQUIRED_POSITION_WORD: usize = REQUIRED_TERM_WORD + 1;
 /// The machine's clock offset when the replica was last known to be current, or 0 before 0.5.0.
 const CLOCK_OFFSET_WORD: usize = REQUIRED_POSITION_WORD + 2;
+/// The term and the index up to which that term's entries are [irrevocable](super::irrevocable).
+const IRREVOCABLE_POSITION_WORD: usize = CLOCK_OFFSET_WORD + 1;
+/// Each node has the offset of its wall clock from this machine's monotonic one, or 0, and the local
+/// wall time at which that was measured.
+const FIRST_PEER_CLOCK_WORD: usize = IRREVOCABLE_POSITION_WORD + 2;
 /// The length of a record. Any change but an added word needs another file name.
-pub const RECORD_WORD_COUNT: usize = CLOCK_OFFSET_WORD + 1;
-/// The two clocks are not read at the same instant.
-const MAX_CLOCK_OFFSET_ERROR_MS: u64 = 500;
+pub const RECORD_WORD_COUNT: usize = FIRST_PEER_CLOCK_WORD + 2 * MAX_NODE_COUNT;
 /// With more members, no uncommitted entry can stem from a configuration of three.
 const MAX_IRREVOCABLE_MEMBER_COUNT: usize = 4;
 
@@ -69,18 +76,21 @@ const MAX_IRREVOCABLE_MEMBER_COUNT: usize = 4;
 pub(crate) struct MachineState {
     /// [`RECORD_WORD_COUNT`] words.
     pub record: MachineMemory,
-    /// Any number of words, for [`SentEntries`].
-    pub sent_entries: MachineMemory,
+    /// The buffers of [`SentEntries`], with any number of words.
+    pub sent_entries: [MachineMemory; 2],
     /// Whether the data has come from another machine or path, and Recovery has not ended since.
     pub has_moved: bool,
 }
 
 impl MachineState {
-    /// Returns the state of a machine that has just booted.
-    pub fn allocate(sent_entry_bytes: usize) -> Self {
+    /// Returns the state of a machine that has just booted. Its buffers can grow to four times their length.
+    pub fn allocate(options: &ReplicaOptions) -> Self {
+        let word_count = options.get_sent_buffer_word_count();
+        let allocate_buffer =
+            |()| MachineMemory::allocate_with_capacity(word_count, 4 * word_count);
         Self {
             record: MachineMemory::allocate(RECORD_WORD_COUNT),
-            sent_entries: MachineMemory::allocate(sent_entry_bytes / size_of::<u64>()),
+            sent_entries: [(); 2].map(allocate_buffer),
             has_moved: false,
         }
     }
@@ -97,8 +107,7 @@ pub(crate) struct Lineage {
     confirmed_commits: BTreeMap<NodeId, LogPosition>,
     /// Whether a catch-up has asked for those since the last tick.
     has_requested_commits: bool,
-    /// The consecutive ticks in which the replica was current with another clock offset.
-    clock_step_ticks: u32,
+    clock_check: ClockCheck,
     /// Whether an earlier machine may have a record whose id an absent voter holds.
     pub has_moved: bool,
     /// The voters that have been asked for their ids since the last tick.
@@ -110,15 +119,23 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Continues the lineage of `machine` if `stored` reaches its record. Otherwise starts one whose
     /// id comes from `random`.
-    pub fn open(machine: MachineState, stored: &StoredGroup, random: u64) -> Self {
+    pub fn open(
+        machine: MachineState,
+        stored: &StoredGroup,
+        options: &ReplicaOptions,
+        random: u64,
+    ) -> Self {
         let mut lineage = Self {
             memory: machine.record,
-            sent_entries: SentEntries::new(machine.sent_entries),
+            sent_entries: SentEntries::new(
+                machine.sent_entries,
+                options.get_sent_buffer_word_count(),
+            ),
             id: 0,
             confirmed_nodes: NodeSet::default(),
             confirmed_commits: BTreeMap::new(),
             has_requested_commits: false,
-            clock_step_ticks: 0,
+            clock_check: ClockCheck::default(),
             has_moved: machine.has_moved,
             asked_nodes: NodeSet::default(),
             is_disk_outdated: false,
@@ -139,17 +156,11 @@ impl Lineage {
             lineage.sent_entries.clear_entries();
             lineage.id = random.max(1);
         }
+        // 0.4.0 continues a lineage without updating these words, and a start after it counts as a move.
+        if !lineage.has_record() || lineage.has_moved {
+            lineage.clear_words(IRREVOCABLE_POSITION_WORD..);
+        }
         lineage
-    }
-
-    fn has_clock_stepped(&self) -> bool {
-        let offset = self.get_word(CLOCK_OFFSET_WORD).load(Relaxed);
-        offset != 0
-            && offset.abs_diff(self.memory.read_clock_offset_ms()) > MAX_CLOCK_OFFSET_ERROR_MS
-    }
-
-    fn record_clock_offset(&self) {
-        self.get_word(CLOCK_OFFSET_WORD).store(self.memory.read_clock_offset_ms(), Release);
     }
 
     fn is_reached(&self, stored: &StoredGroup, term_word: usize, position_word: usize) -> bool {
@@ -201,6 +212,7 @@ impl Lineage {
     pub fn erase_record(&self) {
         self.get_word(ID_WORD).store(0, Release);
         self.drop_held_ids(NodeSet::default());
+        self.record_irrevocable_position(LogPosition::default());
     }
 
     /// Must precede any use of a durable `term`. It falls when an unused reservation ends.
@@ -213,6 +225,21 @@ impl Lineage {
     #[inline]
     pub fn record_position(&self, position: LogPosition) {
         self.raise_position(POSITION_WORD, position);
+    }
+
+    /// Must precede each write and message of a replica whose irrevocable `position` has changed. A
+    /// crash in between leaves a term that no entry has.
+    pub fn record_irrevocable_position(&self, position: LogPosition) {
+        if position != self.read_irrevocable_position() {
+            let [term, index] = [0, 1].map(|word| self.get_word(IRREVOCABLE_POSITION_WORD + word));
+            term.store(0, Release);
+            index.store(position.index, Release);
+            term.store(position.term, Release);
+        }
+    }
+
+    pub fn read_irrevocable_position(&self) -> LogPosition {
+        self.read_position(IRREVOCABLE_POSITION_WORD)
     }
 
     fn get_held_id(&self, node: NodeId) -> u64 {
@@ -232,6 +259,7 @@ impl Lineage {
     pub fn handle_link_change(&mut self, node: NodeId) {
         self.confirmed_nodes = self.confirmed_nodes - node.into();
         self.asked_nodes = self.asked_nodes - node.into();
+        self.clock_check.forget_node(node);
     }
 
     /// Records the `commit` in a probe answer of `node`, unless the held id may be of another process.
@@ -241,15 +269,11 @@ impl Lineage {
         }
     }
 
-    /// `is_current` says that the replica has every committed entry. Evidence of that from before a
-    /// revert expires within an election timeout.
-    pub fn tick_lineage(&mut self, is_current: bool) {
+    /// `is_current` says that the replica has every committed entry.
+    pub fn tick_lineage(&mut self, is_current: bool, is_log_durable: bool) {
         (self.asked_nodes, self.has_requested_commits) = (NodeSet::default(), false);
-        self.clock_step_ticks =
-            if is_current && self.has_clock_stepped() { self.clock_step_ticks + 1 } else { 0 };
-        if self.clock_step_ticks > TICKS_PER_TIMEOUT {
-            self.record_clock_offset();
-        }
+        self.adopt_clock_step(is_current);
+        self.sent_entries.shrink_buffers(is_log_durable);
     }
 }
 
@@ -348,7 +372,12 @@ pub(super) fn check_probe(core: &mut Core, node: NodeId, id: u64) -> bool {
 /// Returns whether the `answers` of one round prove that the disk has every promise of the node.
 pub(super) fn is_disk_current(core: &Core, answers: &[(NodeId, ProbeAnswer)]) -> bool {
     let log = core.raft.get_log();
-    let holders = || answers.iter().filter(|(_, answer)| answer.holds_lineage);
+    let holders = || {
+        let is_holder = |(node, answer): &&(NodeId, ProbeAnswer)| {
+            answer.holds_lineage && core.lineage.has_kept_time_with(*node)
+        };
+        answers.iter().filter(is_holder)
+    };
     let best = holders().map(|(_, answer)| answer).max_by_key(|answer| answer.last);
     let configuration = (best.filter(|best| best.last > log.get_last_position()))
         .map_or(log.get_configuration(), |best| best.configuration);

@@ -50,7 +50,7 @@ use crate::log::Log;
 use crate::message::Message;
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions, TermStart};
 
-pub(super) use self::lineage::{MachineState, RECORD_WORD_COUNT};
+pub(super) use self::lineage::{ClockSample, MachineState, RECORD_WORD_COUNT};
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub(super) use self::probe::ClusterEvidence;
@@ -85,7 +85,7 @@ impl Consensus {
     ) -> Self {
         let markers = Markers::read(&stored);
         let env = Environment::new(now, node, options, random);
-        let lineage = Lineage::open(machine, &stored, random);
+        let lineage = Lineage::open(machine, &stored, &options, random);
         let mut log = Log::new(stored);
         // The record already reflects the stored entries.
         log.take_continuous_voters();
@@ -239,7 +239,7 @@ impl Consensus {
     /// Fires the timers that are due and executes the effects of all inputs so far.
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {
         self.core.env.now = now;
-        if now >= self.next_tick {
+        if self.is_tick_due(now) {
             self.next_tick = now + self.core.env.options.get_tick_interval();
             self.core.persistence.tick_persistence(&self.core.raft);
             election::tick_election(&mut self.core);
@@ -248,7 +248,8 @@ impl Consensus {
             self.run_required_steps();
             self.transfers.tick_transfer(&mut self.core);
             self.tick_peers();
-            self.core.lineage.tick_lineage(self.core.is_current(now));
+            let is_durable = self.core.raft.get_durable_index() == self.get_log().get_last_index();
+            self.core.lineage.tick_lineage(self.core.is_current(now), is_durable);
         }
         self.transfers.advance_transfer(&mut self.core);
         self.recovery.advance_recovery(&mut self.core, &mut self.transfers);
@@ -261,6 +262,7 @@ impl Consensus {
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
         self.handover.advance_handover(&mut self.core, &self.transfers);
         lineage::advance_lineage(&mut self.core, &self.transfers);
+        irrevocable::store_irrevocable_position(&self.core);
         self.replication.advance_replication(&mut self.core, output);
         self.core.persistence.advance_persistence(
             &mut self.core.env,
@@ -270,6 +272,10 @@ impl Consensus {
         );
         replication::trim_log(&mut self.core);
         self.core.env.execute_effects(output);
+    }
+
+    pub fn is_tick_due(&self, now: Time) -> bool {
+        now >= self.next_tick
     }
 
     /// Returns when `flush` must run again if no input arrives.
@@ -301,6 +307,17 @@ impl Consensus {
         self.core.env.now = now;
         self.core.persistence.end_archive_batch();
         self.core.adopt_archive_end(last);
+    }
+
+    /// Reports the wall clock of `node`, as measured on its current link. Call it about once in a tick,
+    /// and before a probe answer.
+    pub fn handle_clock_sample(&mut self, node: NodeId, sample: ClockSample) {
+        let had_kept_time = self.core.lineage.has_kept_time_with(node);
+        self.core.lineage.handle_clock_sample(node, sample, self.core.gate.is_probing());
+        if !had_kept_time && self.core.gate.is_probing() {
+            self.recovery.check_round(&mut self.core);
+            self.run_required_steps();
+        }
     }
 
     /// Reports the current view of any other `node`. A new link must be reported before any

@@ -213,6 +213,8 @@ impl Recovery {
         let is_first_round = core.gate.is_probing();
         if !summary.is_disk_current {
             core.lineage.erase_record();
+        } else if is_first_round {
+            irrevocable::restore_irrevocable_position(core);
         }
         forcing::update_majority_position(core);
         let first_term = match is_first_round && !self.prober.excused_nodes.is_empty() {

@@ -5,8 +5,9 @@
 //! them to its log, as if the last write had completed.
 //!
 //! The memory has two buffers of consecutive entries. A buffer is reused as soon as its entries are
-//! durable, so the same few cache lines serve a fast disk. If both are full, the later entries are not
-//! kept, and a restart needs a standby that has them.
+//! durable, so the same few cache lines serve a fast disk. While the disk lags, the current buffer
+//! grows, up to the leader's limit of unsynced entries. If the machine's memory is full, the later
+//! entries are not kept, and a restart needs a standby that has them.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
@@ -28,7 +29,11 @@ const ENCODED_BIT: u64 = 1 << 63;
 
 #[derive(Clone)]
 pub(crate) struct SentEntries {
-    memory: MachineMemory,
+    buffers: [MachineMemory; 2],
+    /// The length of a buffer that has not grown, and the step by which it grows.
+    step_word_count: usize,
+    /// Whether a buffer has failed to grow since the last tick.
+    is_memory_full: bool,
     /// The buffer that is being filled, 0 or 1, and its valid words.
     buffer_index: usize,
     word_count: usize,
@@ -38,16 +43,22 @@ pub(crate) struct SentEntries {
 }
 
 impl SentEntries {
-    pub fn new(memory: MachineMemory) -> Self {
-        let (last, other_last) = Default::default();
-        Self { memory, buffer_index: 0, word_count: 0, last, other_last }
+    pub fn new(buffers: [MachineMemory; 2], step_word_count: usize) -> Self {
+        let (is_memory_full, buffer_index, word_count, last, other_last) = Default::default();
+        Self {
+            buffers,
+            step_word_count,
+            is_memory_full,
+            buffer_index,
+            word_count,
+            last,
+            other_last,
+        }
     }
 
     #[inline]
     fn get_buffer(&self, index: usize) -> &[AtomicU64] {
-        let words = self.memory.get_words();
-        let (first, second) = words.split_at(words.len() / 2);
-        if index == 0 { first } else { second }
+        self.buffers[index].get_words()
     }
 
     /// Keeps the entries of `log` after `durable_index` and up to `last`, as far as they fit.
@@ -59,7 +70,8 @@ impl SentEntries {
     }
 
     fn copy_entries(&mut self, log: &Log, durable_index: u64, last: LogPosition) {
-        if self.get_buffer(0).len() <= HEADER_WORD_COUNT || !log.contains_position(last) {
+        let is_missing = |index| self.get_buffer(index).len() <= HEADER_WORD_COUNT;
+        if is_missing(0) || is_missing(1) || !log.contains_position(last) {
             return;
         }
         // A leader's log was durable when it was elected.
@@ -94,8 +106,11 @@ impl SentEntries {
             (&entry.data[..], 0)
         };
         let (chunks, rest) = bytes.as_chunks::<WORD_BYTES>();
-        let (buffer, end) =
-            (self.get_buffer(self.buffer_index), self.word_count + chunks.len() + 2);
+        let end = self.word_count + chunks.len() + 2;
+        if end > self.get_buffer(self.buffer_index).len() {
+            self.grow_buffer(end);
+        }
+        let buffer = self.get_buffer(self.buffer_index);
         let Some([length, words @ .., last_word]) = buffer.get(self.word_count..end) else {
             return false;
         };
@@ -107,6 +122,29 @@ impl SentEntries {
         buffer[0].store(end as u64, Release);
         (self.word_count, self.last) = (end, entry.get_position());
         true
+    }
+
+    #[cold]
+    fn grow_buffer(&mut self, word_count: usize) {
+        let word_count = word_count.next_multiple_of(self.step_word_count);
+        self.is_memory_full =
+            self.is_memory_full || self.buffers[self.buffer_index].resize(word_count).is_err();
+    }
+
+    /// Frees the added words of each buffer that no longer needs them.
+    pub fn shrink_buffers(&mut self, is_log_durable: bool) {
+        self.is_memory_full = false;
+        for buffer in self.buffers.iter_mut() {
+            let [count, ..] = buffer.get_words() else { continue };
+            let has_grown = buffer.get_words().len() > self.step_word_count;
+            if has_grown && is_log_durable {
+                count.store(0, Release);
+            }
+            if has_grown && count.load(Relaxed) as usize <= self.step_word_count {
+                // The next tick tries again.
+                let _ = buffer.resize(self.step_word_count);
+            }
+        }
     }
 
     /// Forgets the entries of an earlier lineage.
@@ -179,18 +217,25 @@ mod tests {
         log.iterate_entries(1, u64::MAX - 1, u64::MAX).collect()
     }
 
+    /// Returns buffers of 8 words that can grow to `capacity`.
+    fn create_sent_entries(capacity: usize) -> SentEntries {
+        SentEntries::new([(); 2].map(|()| MachineMemory::allocate_with_capacity(8, capacity)), 8)
+    }
+
     #[test]
     fn restores_every_sent_entry_for_any_lag_of_the_disk() {
-        for lag in 1..10 {
-            let mut sent_entries = SentEntries::new(MachineMemory::allocate(256));
+        for lag in 1..40 {
+            let mut sent_entries = create_sent_entries(256);
             for last_index in 3..40 {
                 let log = create_log(last_index);
                 let durable_index = last_index.saturating_sub(lag).max(2);
                 sent_entries.store_entries(&log, durable_index, log.get_last_position());
+                sent_entries.shrink_buffers(false);
 
                 for stored_index in durable_index..=last_index {
                     let mut restored = create_log(stored_index);
-                    SentEntries::new(sent_entries.memory.clone()).restore_entries(&mut restored);
+                    SentEntries::new(sent_entries.buffers.clone(), 8)
+                        .restore_entries(&mut restored);
                     assert_eq!(list_entries(&restored), list_entries(&log), "lag {lag}");
                 }
             }
@@ -198,9 +243,20 @@ mod tests {
     }
 
     #[test]
+    fn frees_the_added_words_once_the_log_is_durable() {
+        let (log, mut sent_entries) = (create_log(40), create_sent_entries(256));
+        sent_entries.store_entries(&log, 2, log.get_last_position());
+        assert!(sent_entries.get_buffer(0).len() > 8);
+
+        sent_entries.shrink_buffers(true);
+
+        assert_eq!([0, 1].map(|index| sent_entries.get_buffer(index).len()), [8, 8]);
+    }
+
+    #[test]
     fn restores_a_prefix_of_the_entries_that_exceed_its_memory() {
         let (log, mut restored) = (create_log(40), create_log(2));
-        let mut sent_entries = SentEntries::new(MachineMemory::allocate(64));
+        let mut sent_entries = create_sent_entries(32);
         (3..=40).for_each(|index| sent_entries.store_entries(&log, 2, log.get_position(index)));
 
         sent_entries.restore_entries(&mut restored);
@@ -211,8 +267,7 @@ mod tests {
 
     #[test]
     fn restores_nothing_to_a_log_that_has_another_entry_or_ends_earlier() {
-        let (log, mut sent_entries) =
-            (create_log(8), SentEntries::new(MachineMemory::allocate(64)));
+        let (log, mut sent_entries) = (create_log(8), create_sent_entries(32));
         sent_entries.store_entries(&log, 4, log.get_last_position());
         let mut replaced_log = create_log(3);
         replaced_log.append_entry(create_entry(4, 3, Bytes::new()));

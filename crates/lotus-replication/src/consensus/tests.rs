@@ -53,7 +53,7 @@ impl Fixture {
             Time::ZERO,
             LOCAL,
             &VOTERS,
-            (stored, MachineState::allocate(0)),
+            (stored, MachineState::allocate(&ReplicaOptions { sent_entry_bytes: 0, ..options })),
             options,
             0,
         );

@@ -17,7 +17,7 @@ use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::codec::encode_frame;
 use crate::consensus::{
-    ClusterEvidence, Consensus, Effect, MachineState, PeerView, Replica, Write,
+    ClockSample, ClusterEvidence, Consensus, Effect, MachineState, PeerView, Replica, Write,
 };
 use crate::message::Message;
 use lotus_types::NodeId;
@@ -59,6 +59,8 @@ pub(super) struct Node {
     pub old_disk: Disk,
     /// What its machine has kept since it booted.
     pub memory: Option<MachineState>,
+    /// How far reverts have taken the clocks of its machine back.
+    pub reverted_time_ms: u64,
     /// The disk and the memory of the machine that it has left.
     pub old_machine: Option<(Disk, Option<MachineState>)>,
     /// Whether the disk was created, emptied, damaged or rolled back and Recovery has not ended since.
@@ -195,7 +197,7 @@ impl World {
         }
         let (stored, options) = (self.nodes[node].disk.open_group(), self.parameters.options);
         let random = self.random.random();
-        let allocate = || MachineState::allocate(options.sent_entry_bytes);
+        let allocate = || MachineState::allocate(&options);
         let memory = self.nodes[node].memory.get_or_insert_with(allocate).clone();
         let machine = MachineState { has_moved: self.nodes[node].disk.has_moved, ..memory };
         self.nodes[node].running = Some(Running {
@@ -316,12 +318,35 @@ impl World {
         self.nodes[node].running.is_some() && !self.nodes[node].is_paused
     }
 
+    fn read_wall_time_ms(&self, node: usize) -> u64 {
+        let Node { memory, reverted_time_ms, .. } = &self.nodes[node];
+        let offset = memory.as_ref().map_or(1, |memory| memory.record.read_clock_offset_ms());
+        self.now.0 / 1_000_000 + offset - reverted_time_ms
+    }
+
+    /// Reports the clocks of its linked peers to the replica of `node`, at each tick and in Recovery.
+    fn report_clocks(&mut self, node: usize) {
+        let (now, local_time_ms) = (self.now, self.read_wall_time_ms(node));
+        let consensus = &self.get_running(node).consensus;
+        if !consensus.is_tick_due(now) && !consensus.is_recovering() {
+            return;
+        }
+        for peer in consensus.get_peer_nodes().iter() {
+            let peer_time_ms = self.read_wall_time_ms(peer.get_index());
+            let Running { consensus, views, .. } = self.get_running(node);
+            if views[peer.get_index()].link.is_some() {
+                consensus.handle_clock_sample(peer, ClockSample { local_time_ms, peer_time_ms });
+            }
+        }
+    }
+
     /// Runs `function` on the replica of `node`, which must be running, and checks the result.
     fn run_checked(
         &mut self,
         node: usize,
         function: impl FnOnce(&mut Replica, Time),
     ) -> Result<(), Failure> {
+        self.report_clocks(node);
         let Node { running, disk, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
         let Running { consensus, cursor, views, evidence_time, .. } =
             running.as_mut().expect("the node is running");

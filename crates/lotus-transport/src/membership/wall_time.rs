@@ -118,6 +118,12 @@ impl Peers {
         }
     }
 
+    /// Returns the wall time of `node` if it has a link, early by the delay of its latest heartbeat.
+    pub fn find_linked_wall_time(&self, node: NodeId) -> Option<u64> {
+        self.get_link(node)?;
+        Some(self.get_peer(node).borrow().clock.estimate_wall_time(self.get_time())?.wall_time)
+    }
+
     /// Returns the estimated wall time of each remote node whose clock is known.
     pub fn list_wall_times(&self) -> BTreeMap<NodeId, WallTimeEstimate> {
         let now = self.get_time();

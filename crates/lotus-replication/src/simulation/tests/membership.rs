@@ -196,6 +196,27 @@ fn keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss() {
 }
 
 #[test]
+fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process() {
+    for crash_count in [1, 2] {
+        let (mut scenario, index) = start_with_unconfirmed_entry();
+        for _ in 0..crash_count {
+            scenario.inject(&[Kill(1)]);
+            scenario.set_isolated(1, false);
+            scenario.inject(&[Start(1)]);
+            scenario.wait_until(ELECTION_TIMEOUT, |world| {
+                world.get_consensus(1).unwrap().get_status().recovery
+                    != Some(RecoveryPhase::Probing)
+            });
+            scenario.set_isolated(1, true);
+            scenario.advance(5 * ELECTION_TIMEOUT);
+        }
+        scenario.0.nodes[2].disk.archive.origins.clear();
+
+        check_last_copy_after_two_disk_losses(&mut scenario, index);
+    }
+}
+
+#[test]
 fn keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms() {
     let (mut scenario, index) = start_with_unconfirmed_entry();
     restart_isolated_node(&mut scenario);

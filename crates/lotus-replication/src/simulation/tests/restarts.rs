@@ -281,6 +281,25 @@ fn regains_from_its_memory_an_entry_that_it_has_sent_only_to_the_silent_voter() 
 }
 
 #[test]
+fn regains_more_unsynced_entries_than_its_memory_has_held_at_first() {
+    let mut scenario = Scenario::start_with(|it| it.options.sent_entry_bytes = 1024);
+    scenario.stop_load();
+    scenario.inject(&[SetDiskHung(0, true), SetCongested(0, 2, true)]);
+    let entry = (0..60).map(|_| scenario.propose(0)).last().unwrap();
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(1, true);
+    scenario.advance(2 * MILLISECOND);
+    assert_eq!(scenario.get_status(1).last_index, entry.index);
+    scenario.inject(&[Kill(0), SetDiskHung(0, false)]);
+    scenario.0.is_proposing = true;
+
+    scenario.start_and_await_commits(0);
+
+    assert!(scenario.is_committed(&entry));
+    scenario.finish();
+}
+
+#[test]
 fn resumes_after_all_processes_crash_under_load_and_one_stays_down() {
     for (dead_node, step_count) in (0..3).flat_map(|node| (0..8).map(move |count| (node, count))) {
         let mut scenario = Scenario::start();
@@ -344,17 +363,20 @@ fn resumes_after_a_crash_with_a_voter_that_is_catching_up() {
     }
 }
 
-/// Reverts the machine of node 1 after it has committed entries with node 0, and then advances its
-/// wall clock by `clock_step_ms`. Node 0 dies, and node 2 lacks those entries.
-fn start_with_reverted_machine(clock_step_ms: u64) -> Scenario {
+/// Reverts the machine of node 1 after it has committed entries with node 0. That takes its clocks back
+/// by `reverted_time_ms`, and its wall clock then advances by `clock_step_ms`. Node 0 dies, and node 2
+/// lacks those entries.
+fn start_with_reverted_machine(reverted_time_ms: u64, clock_step_ms: u64) -> Scenario {
     let mut scenario = Scenario::start();
+    scenario.advance(ELECTION_TIMEOUT);
     scenario.inject(&[Kill(2)]);
     scenario.advance(ELECTION_TIMEOUT);
     let record = scenario.0.nodes[1].memory.clone().unwrap().record;
     let words = Vec::from_iter(record.get_words().iter().map(|word| word.load(Relaxed)));
     scenario.inject(&[SaveDisk(1)]);
-    scenario.advance(ELECTION_TIMEOUT);
+    scenario.advance(10 * ELECTION_TIMEOUT);
     scenario.inject(&[Crash(0), RollBack(1), Start(2)]);
+    scenario.0.nodes[1].reverted_time_ms = reverted_time_ms;
     record.get_words().iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
     record.advance_wall_clock(clock_step_ms);
     scenario
@@ -362,7 +384,18 @@ fn start_with_reverted_machine(clock_step_ms: u64) -> Scenario {
 
 #[test]
 fn waits_on_a_reverted_machine_whose_wall_clock_has_been_set() {
-    let mut scenario = start_with_reverted_machine(1000);
+    let mut scenario = start_with_reverted_machine(1000, 1000);
+
+    scenario.start_and_assert_waiting(1, 0);
+    scenario.finish();
+}
+
+#[test]
+fn waits_on_a_reverted_machine_before_and_after_its_wall_clock_is_set() {
+    let mut scenario = start_with_reverted_machine(1000, 0);
+
+    scenario.start_and_assert_waiting(1, 0);
+    scenario.0.nodes[1].memory.as_ref().unwrap().record.advance_wall_clock(1000);
 
     scenario.start_and_assert_waiting(1, 0);
     scenario.finish();
@@ -371,7 +404,22 @@ fn waits_on_a_reverted_machine_whose_wall_clock_has_been_set() {
 #[test]
 #[should_panic(expected = "LostEntry")]
 fn known_issue_reverted_machine_loses_orders() {
-    start_with_reverted_machine(0).start_and_assert_waiting(1, 0);
+    start_with_reverted_machine(0, 0).start_and_assert_waiting(1, 0);
+}
+
+#[test]
+fn resumes_after_a_crash_beside_a_voter_whose_clock_is_wrong_or_has_drifted() {
+    let mut scenario = Scenario::start();
+    let record = scenario.0.nodes[0].memory.clone().unwrap().record;
+    record.advance_wall_clock(3_600_000);
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Kill(1)]);
+    scenario.advance(100 * ELECTION_TIMEOUT);
+
+    record.advance_wall_clock(503);
+
+    scenario.start_and_await_commits(1);
 }
 
 #[test]
