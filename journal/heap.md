@@ -37,3 +37,14 @@ The heap's first GiB is now advised as small pages, and the thread advises a pag
 because the kernel would otherwise collapse a partly used page later, and block its users meanwhile. The next trace had no such stall, and 6,400 short faults.
 At a peak of 900,000/s two schedulers still met the thread on the page that it had just advised, so a page next to a used one now stays small.
 Memory that a rebuild takes faster than the thread keeps small pages; that cost was not measured. Beyond the first GiB the long faults remain.
+
+## Faults that remained under 1 million requests/s
+
+A profile of six nodes still had two shards of one node clearing a huge page for 8 ms at the same time, and that node lost its four partitions in an election. There were two ways to get such a fault.
+
+| Cause | Change | Effect by itself |
+|---|---|---|
+| A page stayed advised as huge for as long as the thread populated it, which takes 7.7 ms if the host has not backed the physical page. A shard that reached it meanwhile cleared a page of its own | The thread first populates and frees a scratch page. The kernel hands the same physical page back, so the long write happens outside the heap | In a C program with 1,000 pages, 329 scratch pages took over 1 ms and no page of the heap did. Those took 0.07 ms on average |
+| mimalloc advises each further arena as huge, and a node has 720 MB after 4 s of that load | Its `allow_thp` option is cleared after the start | The test of the heap finds the flag `hg` on the second arena without it |
+
+With `transparent_hugepage=always` the later arenas still get huge pages at their first touch. **Not built:** `MADV_COLLAPSE` of populated small pages, which blocks their users while it copies into an unbacked page.

@@ -38,10 +38,14 @@ impl Heap {
         unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
         #[cfg(target_os = "linux")]
         {
+            // SAFETY: as above. After mimalloc's start it only keeps new arenas from being advised as huge.
+            unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_allow_thp, 0) };
             // A thread that overtakes the populating one then takes many short page faults.
             let page = std::ptr::from_ref(&*Box::new(0)).addr() / HUGE_PAGE_SIZE;
             advise_pages(page, ARENA_PAGE_COUNT, Advice::LinuxNoHugepage);
-            let thread = std::thread::Builder::new().name("heap".into()).spawn(populate_pages)?;
+            let scratch_page = ScratchPage::map()?;
+            let builder = std::thread::Builder::new().name("heap".into());
+            let thread = builder.spawn(move || populate_pages(&scratch_page))?;
             POPULATING_THREAD.get_or_init(|| thread.thread().clone()).unpark();
         }
         Ok(())
@@ -88,7 +92,7 @@ unsafe impl GlobalAlloc for Heap {
 }
 
 #[cfg(target_os = "linux")]
-fn populate_pages() {
+fn populate_pages(scratch_page: &ScratchPage) {
     /// How far the populated memory reaches beyond a used page: a fraction of the heap, within
     /// limits. A new replica takes over 8 MiB at once (`journal/planned-operations.md`).
     const LEAD_DIVISOR: usize = 6;
@@ -113,14 +117,15 @@ fn populate_pages() {
                     .filter(|&page| {
                         std::mem::replace(&mut populated_pages[page % SLOT_COUNT], page) != page
                     })
-                    .for_each(populate_page);
+                    .for_each(|page| populate_page(page, scratch_page));
             }
         }
     }
 }
 
 #[cfg(target_os = "linux")]
-fn populate_page(page: usize) {
+fn populate_page(page: usize, scratch_page: &ScratchPage) {
+    scratch_page.prepare_free_page();
     // A thread that reached the page while it is advised as huge would take the long fault.
     if (page - 1..=page).any(|page| USED_PAGES[page % SLOT_COUNT].load(Ordering::Relaxed) == page) {
         return advise_pages(page, 1, Advice::LinuxPopulateWrite);
@@ -131,10 +136,37 @@ fn populate_page(page: usize) {
     }
 }
 
+/// The number of a huge page outside the heap, which holds no data.
+#[cfg(target_os = "linux")]
+struct ScratchPage(usize);
+
+#[cfg(target_os = "linux")]
+impl ScratchPage {
+    fn map() -> std::io::Result<Self> {
+        use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+        let (protection, length) = (ProtFlags::READ | ProtFlags::WRITE, 2 * HUGE_PAGE_SIZE);
+        // SAFETY: a mapping at an address of the kernel's choice replaces no other.
+        let start =
+            unsafe { mmap_anonymous(std::ptr::null_mut(), length, protection, MapFlags::PRIVATE) }?;
+        let page = start.addr().div_ceil(HUGE_PAGE_SIZE);
+        advise_pages(page, 1, Advice::LinuxHugepage);
+        Ok(Self(page))
+    }
+
+    /// Takes the long first write to a physical page, and frees that page. The kernel reuses it for
+    /// this thread's next huge page, so a page of the heap is advised as huge for only about 0.1 ms.
+    fn prepare_free_page(&self) {
+        advise_pages(self.0, 1, Advice::LinuxPopulateWrite);
+        let address = std::ptr::without_provenance_mut(self.0 * HUGE_PAGE_SIZE);
+        // SAFETY: the range is inside the mapping of `map`, whose contents nothing reads.
+        let _ = unsafe { rustix::mm::madvise(address, HUGE_PAGE_SIZE, Advice::LinuxDontNeed) };
+    }
+}
+
 #[cfg(target_os = "linux")]
 fn advise_pages(first_page: usize, page_count: usize, advice: Advice) {
     let address = std::ptr::without_provenance_mut(first_page * HUGE_PAGE_SIZE);
-    // SAFETY: this module's advice changes no contents and no protection, whatever is mapped at
+    // SAFETY: the callers' advice changes no contents and no protection, whatever is mapped at
     // `address`. It fails on an unmapped range and on an old kernel, which only leaves a page fault.
     let _ = unsafe { rustix::mm::madvise(address, page_count * HUGE_PAGE_SIZE, advice) };
 }

@@ -19,8 +19,20 @@ fn is_resident(address: usize) -> bool {
     u64::from_ne_bytes(entry) >> 63 == 1
 }
 
+/// Returns the `VmFlags` of the mapping that contains `address`; see proc_pid_smaps(5).
+fn read_mapping_flags(address: usize) -> String {
+    let contains_address = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        let [start, end] = [start, end].map(|text| usize::from_str_radix(text, 16).ok());
+        Some((start?..end?).contains(&address))
+    };
+    let text = std::fs::read_to_string("/proc/self/smaps").unwrap();
+    let mut lines = text.lines().skip_while(|line| contains_address(line) != Some(true));
+    lines.find_map(|line| line.strip_prefix("VmFlags:")).unwrap().to_owned()
+}
+
 #[test]
-fn populates_memory_beyond_the_newest_allocation() {
+fn populates_memory_beyond_the_newest_allocation_and_advises_no_new_arena_as_huge() {
     let blocks: Vec<_> = (0..10_000).map(|_| vec![1_u8; 1000]).collect();
     let address = blocks.iter().map(|block| block.as_ptr().addr()).max().unwrap() + (6 << 20);
     assert!(!is_resident(address));
@@ -32,4 +44,7 @@ fn populates_memory_beyond_the_newest_allocation() {
         assert!(Instant::now() < deadline, "address {address:#x} was not populated");
         std::thread::sleep(Duration::from_millis(5));
     }
+    let beyond_first_arena = Vec::<u8>::with_capacity(1 << 30);
+    let flags = read_mapping_flags(beyond_first_arena.as_ptr().addr() + (1 << 29));
+    assert!(!flags.contains(" hg"), "the new arena has the flags{flags}");
 }
