@@ -192,6 +192,8 @@ pub struct Logins {
     revoked_sessions: RefCell<BTreeSet<(u16, SessionId)>>,
     /// The version of each applied event.
     event_versions: RefCell<BTreeMap<ReferenceEvent, u64>>,
+    /// The highest of those that has revoked a firm, or 0.
+    last_firm_event_version: Cell<u64>,
     /// The version up to which the control group's records are applied.
     pub(crate) version: Cell<u64>,
     /// Whether those include the last record of the initial import.
@@ -213,6 +215,7 @@ impl Logins {
             })),
             revoked_sessions: RefCell::default(),
             event_versions: RefCell::default(),
+            last_firm_event_version: Cell::new(0),
             version: Cell::new(0),
             is_imported: Cell::new(false),
             has_caught_up: Cell::new(false),
@@ -297,6 +300,9 @@ impl Logins {
 
     pub(crate) fn record_event(&self, event: ReferenceEvent, version: u64) {
         self.event_versions.borrow_mut().insert(event, version);
+        if matches!(event, ReferenceEvent::FirmRevoked(_)) {
+            self.last_firm_event_version.update(|last| last.max(version));
+        }
     }
 
     fn get_event_version(&self, event: ReferenceEvent) -> u64 {
@@ -325,7 +331,10 @@ impl Logins {
         login: LoginVersion,
         ledger_version: u64,
     ) -> bool {
-        let local = self.find_record(session).map(|record| self.get_login_version(session, record));
+        // Every leader checks every login, and finding the record takes several cache misses.
+        let max_version = self.get_secret_version(session).max(self.last_firm_event_version.get());
+        let record = (max_version > login.event_version).then(|| self.find_record(session));
+        let local = record.flatten().map(|record| self.get_login_version(session, record));
         local.is_none_or(|local| local.event_version <= login.event_version)
             && self.version.get().max(login.reference_version) >= ledger_version
     }

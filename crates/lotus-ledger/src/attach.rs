@@ -14,7 +14,7 @@ use lotus_types::{
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-const PREFETCH_LENGTH: usize = 8;
+const PREFETCH_LENGTH: usize = 16;
 
 /// Makes one client connection the only one through which a session trades in the partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -169,10 +169,7 @@ impl Ledger {
         charge_reductions(batch.attaches.len());
         let (generation, mut exceptions) = (self.sessions.generation, Vec::new());
         for attaches in batch.attaches.chunks(PREFETCH_LENGTH) {
-            for attach in attaches {
-                self.sessions.prefetch(attach.session);
-                self.sessions.idle_sessions.prefetch(attach.session);
-            }
+            self.sessions.prefetch_attaches(attaches);
             for attach in attaches {
                 let outcome = self.apply_attach(gateway, attach, timestamp, sink);
                 if outcome != Ok(Attached::create_empty(generation)) {
@@ -229,6 +226,28 @@ impl Ledger {
 }
 
 impl SessionTable {
+    /// Starts loading the records that `attaches` read or change.
+    fn prefetch_attaches(&self, attaches: &[Attach]) {
+        for &Attach { session, .. } in attaches {
+            self.records.prefetch_shard(session);
+            self.idle_sessions.prefetch_shard(session);
+            self.initial_positions.prefetch_shard(session);
+        }
+        for &Attach { session, last_report_number, .. } in attaches {
+            self.records.prefetch(session);
+            match last_report_number {
+                0 => self.idle_sessions.prefetch(session),
+                _ => self.initial_positions.prefetch(session),
+            }
+        }
+    }
+
+    /// Starts loading the records of `sessions`.
+    pub fn prefetch_records(&self, sessions: impl Iterator<Item = SessionId> + Clone) {
+        sessions.clone().for_each(|session| self.records.prefetch_shard(session));
+        sessions.for_each(|session| self.records.prefetch(session));
+    }
+
     /// Returns the session's last connection and its gateway.
     pub(crate) fn find_holder(&self, session: SessionId) -> Option<(GatewayId, Login)> {
         (self.get(session).map(|record| (record.gateway, record.login)))

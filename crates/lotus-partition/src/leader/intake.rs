@@ -178,6 +178,7 @@ impl Intake<'_> {
         versions: &[LoginVersion],
     ) {
         charge_reductions(2 * batch.attaches.len());
+        self.state.ledger.sessions.prefetch_records(batch.attaches.iter().map(|it| it.session));
         let (mut versions, mut changes) = (versions.iter().copied(), Vec::new());
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
             let version = versions.next().unwrap_or_default();
