@@ -62,5 +62,5 @@ pub use owners::Owner;
 pub use pool::{BookIndex, OrderPool};
 pub use prefetch::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 pub use removal::ExpiryCursor;
-pub use selection::{OrderFilter, SelectedOrder, Selection};
+pub use selection::{OrderFilter, OwnerCursor, SelectedOrder, Selection};
 pub use stops::StopTrigger;

@@ -41,6 +41,12 @@ pub(crate) fn create_group_key(owner: Owner, (side, is_day): Class, book: BookIn
     owner << 66 | (side as u128) << 65 | u128::from(is_day) << 64 | u128::from(book) << 32
 }
 
+/// Returns the keys of all groups of `owner`.
+pub(crate) fn create_owner_keys(owner: Owner) -> Range<GroupKey> {
+    create_group_key(owner, (Side::Buy, false), 0)
+        ..create_group_key(owner, (Side::Sell, true), BookIndex::MAX)
+}
+
 #[derive(Clone, Copy)]
 struct Group {
     firm: FirmId,
@@ -231,8 +237,6 @@ impl OwnerIndex {
 
     /// Returns whether `owner`, whose orders must be grouped, has any.
     pub fn has_orders(&self, owner: Owner) -> bool {
-        let start = create_group_key(owner, (Side::Buy, false), 0);
-        let end = create_group_key(owner, (Side::Sell, true), BookIndex::MAX);
-        self.iterate_groups(start..end).next().is_some()
+        self.iterate_groups(create_owner_keys(owner)).next().is_some()
     }
 }

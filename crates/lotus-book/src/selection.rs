@@ -1,7 +1,8 @@
 //! Yields chosen orders by book and ascending reference, in steps of bounded cost.
 
-use crate::owners::{GroupKey, LIST_TAG, Owner, create_group_key};
+use crate::owners::{GroupKey, LIST_TAG, Owner, create_group_key, create_owner_keys};
 use crate::pool::{BookIndex, OrderPool, VISITS_PER_STEP};
+use crate::store::OrderStore;
 use crate::{BookRef, RestingOrder};
 use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
 use std::collections::BTreeSet;
@@ -34,6 +35,20 @@ impl OrderFilter {
                 let get_key = |book| create_group_key(owner, class, book);
                 get_key(self.books.start)..get_key(self.books.end)
             })
+    }
+}
+
+/// A position among the orders of a session that enters none. It is part of the snapshot format.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct OwnerCursor {
+    key: GroupKey,
+    order_id: OrderId,
+}
+
+impl OwnerCursor {
+    /// Returns the book of its order.
+    pub fn get_book(self) -> BookIndex {
+        (self.key >> 32) as BookIndex
     }
 }
 
@@ -174,6 +189,28 @@ impl OrderPool {
             .iterate_key_ranges(owner)
             .filter_map(|keys| self.owners.iterate_groups(keys).next());
         groups.map(|(_, slot)| self.orders[slot].book).min()
+    }
+
+    /// Returns the orders of `session`, which must be grouped, from `start` on. If that order was
+    /// canceled, it repeats those of the same book, side and class.
+    pub fn iterate_session_orders(
+        &self,
+        session: SessionId,
+        start: Option<OwnerCursor>,
+    ) -> impl Iterator<Item = (OwnerCursor, RestingOrder)> {
+        let keys = create_owner_keys(Owner::Session(session));
+        let groups = self.owners.iterate_groups(start.map_or(keys.start, |it| it.key)..keys.end);
+        groups.flat_map(move |(key, head)| {
+            let store = OrderStore { pool: self, book: self.orders[head].book };
+            let first = (start.filter(|start| start.key == key))
+                .and_then(|start| store.find_slot(store.create_key(session, start.order_id)));
+            let find_next =
+                |&slot: &u32| Some(self.orders[slot].owner_next).filter(|&it| it < LIST_TAG);
+            std::iter::successors(first.or(Some(head)), find_next).map(move |slot| {
+                let order = store.get_order(slot);
+                (OwnerCursor { key, order_id: order.order_id }, order)
+            })
+        })
     }
 
     /// Returns whether `owner` has an order that rested when a [`Selection`] last added `owner`.

@@ -16,6 +16,8 @@ type OrderKey = (Symbol, SessionId, OrderId);
 /// Whose orders a mass cancel may select.
 pub(crate) enum Owners {
     Any,
+    /// Like `Any`, for the cancel of one order.
+    OneOrder,
     Firm(FirmId),
     /// In the order of their jobs.
     Sessions(Vec<SessionId>),
@@ -31,7 +33,7 @@ pub(crate) struct Requester {
     pub switch_scope: Option<lotus_types::RiskScope>,
 }
 
-struct Job {
+pub(crate) struct Job {
     /// In the order of their cancels.
     orders: VecDeque<OrderKey>,
     /// Those of `orders` that are live.
@@ -41,6 +43,27 @@ struct Job {
     /// The number of the first job of the same request.
     first_number: u64,
     canceled_count: u64,
+    /// The firm and instrument of a quote trigger, and the sessions that are told of its completion.
+    pub trigger: Option<(FirmId, Symbol, Vec<SessionId>)>,
+}
+
+impl Job {
+    pub fn new(
+        orders: VecDeque<OrderKey>,
+        reason: CancelReason,
+        requester: Option<Requester>,
+    ) -> Self {
+        let live_orders = orders.iter().copied().collect();
+        Self {
+            orders,
+            live_orders,
+            reason,
+            requester,
+            first_number: 0,
+            canceled_count: 0,
+            trigger: None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -51,6 +74,14 @@ pub(crate) struct CancelJobModel {
 }
 
 impl CancelJobModel {
+    fn insert_job(&mut self, mut job: Job) {
+        self.started_count += 1;
+        if job.first_number == 0 {
+            job.first_number = self.started_count;
+        }
+        self.jobs.insert(self.started_count, job);
+    }
+
     /// Follows a journaled report.
     pub fn check_report(
         &mut self,
@@ -97,7 +128,7 @@ impl JournalModel {
             _ => FxHashSet::default(),
         };
         let is_owned = |order: &&ReferenceOrder| match owners {
-            Owners::Any => true,
+            Owners::Any | Owners::OneOrder => true,
             Owners::Firm(firm) => order.firm == firm,
             Owners::Sessions(_) => sessions.contains(&order.session),
         };
@@ -115,17 +146,20 @@ impl JournalModel {
         }
         let max_count = self.work_limits.max_atomic_cancel_count as usize;
         let mut owned_counts = BTreeMap::<_, usize>::new();
-        if (1..book_order_count).contains(&max_count) && !matches!(owners, Owners::Any) {
+        if (1..book_order_count).contains(&max_count)
+            && !matches!(owners, Owners::Any | Owners::OneOrder)
+        {
             let orders = self.books.values().flat_map(|book| book.iterate_live_orders());
             orders
                 .filter(is_owned)
                 .for_each(|order| *owned_counts.entry(order.session).or_default() += 1);
         }
         let first_number = self.cancel_jobs.started_count + 1;
-        let create_job = |orders: VecDeque<_>| {
-            let live_orders = orders.iter().copied().collect();
-            Job { orders, live_orders, reason, requester, first_number, canceled_count: 0 }
-        };
+        let create_job = |orders| Job { first_number, ..Job::new(orders, reason, requester) };
+        let book_count = only_symbol.map_or(self.protection.symbols.len(), |_| 1);
+        if matches!(owners, Owners::Any) && book_order_count.max(book_count) > max_count {
+            return self.start_job(timestamp, create_job(keys));
+        }
         if owned_counts.values().sum::<usize>() <= max_count {
             self.continue_job(timestamp, &mut create_job(keys), u64::MAX);
             return;
@@ -138,9 +172,34 @@ impl JournalModel {
             _ => vec![keys],
         };
         for orders in order_lists {
-            self.cancel_jobs.started_count += 1;
-            self.cancel_jobs.jobs.insert(self.cancel_jobs.started_count, create_job(orders));
+            self.cancel_jobs.insert_job(create_job(orders));
         }
+    }
+
+    /// Starts a job whose cancels the journal names from rules version 5, or else completes it.
+    pub(crate) fn start_job(&mut self, timestamp: Timestamp, mut job: Job) {
+        match self.rules_version >= 5 && self.work_limits.max_atomic_cancel_count > 0 {
+            true => self.cancel_jobs.insert_job(job),
+            false => _ = self.continue_job(timestamp, &mut job, u64::MAX),
+        }
+    }
+
+    pub(crate) fn check_job_cancel(
+        &mut self,
+        timestamp: Timestamp,
+        (job_number, key): (u64, OrderKey),
+        violations: &mut Violations,
+    ) {
+        match self.cancel_jobs.jobs.get_mut(&job_number) {
+            Some(job) if job.live_orders.contains(&key) => job.orders.push_front(key),
+            _ => {
+                return add_violation!(
+                    violations,
+                    "mass cancel {job_number} does not select {key:?}"
+                );
+            }
+        }
+        self.check_cancel_step(timestamp, (job_number, 1), violations);
     }
 
     pub(crate) fn check_cancel_step(
@@ -158,7 +217,12 @@ impl JournalModel {
     }
 
     /// Cancels up to `max_count` orders. With fewer it completes `job` and returns true.
-    fn continue_job(&mut self, timestamp: Timestamp, job: &mut Job, max_count: u64) -> bool {
+    pub(crate) fn continue_job(
+        &mut self,
+        timestamp: Timestamp,
+        job: &mut Job,
+        max_count: u64,
+    ) -> bool {
         let end_count = job.canceled_count.saturating_add(max_count);
         while job.canceled_count < end_count {
             let Some(key @ (symbol, session, order_id)) = job.orders.pop_front() else {
@@ -167,6 +231,8 @@ impl JournalModel {
                     other.canceled_count += job.canceled_count;
                 } else if let Some(requester) = job.requester {
                     self.complete_request(timestamp, requester, job.canceled_count);
+                } else if let Some((firm, symbol, sessions)) = job.trigger.take() {
+                    self.report_trigger(timestamp, (firm, symbol), sessions);
                 }
                 return true;
             };

@@ -1,6 +1,6 @@
 //! The reference model of limits, kill switches, mass cancels, cancel on disconnect and status.
 
-use crate::cancel_jobs::{Owners, Requester};
+use crate::cancel_jobs::{Job, Owners, Requester};
 use crate::journal::JournalModel;
 use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
@@ -257,10 +257,12 @@ impl JournalModel {
                     CancelScope::Quotes => {
                         let symbols =
                             symbol.map_or_else(|| self.protection.symbols.clone(), |it| vec![it]);
-                        let cause = (timestamp, CancelReason::MassCancel);
-                        let count = self.withdraw_quotes(cause, session, &symbols, side);
-                        let requester = Requester { switch_scope: None, ..requester };
-                        self.complete_request(timestamp, requester, count);
+                        let orders = self.list_quotes(&[session], &symbols, side);
+                        let requester = Some(Requester { switch_scope: None, ..requester });
+                        self.start_job(
+                            timestamp,
+                            Job::new(orders, CancelReason::MassCancel, requester),
+                        );
                         return Ok(Sequence(0));
                     }
                 };
@@ -367,6 +369,8 @@ impl JournalModel {
             ProtectionEvent::CancelStep { job_number, max_count } => {
                 self.check_cancel_step(timestamp, (job_number, max_count), violations)
             }
+            ProtectionEvent::JobCancel { job_number, symbol, session, order_id } => self
+                .check_job_cancel(timestamp, (job_number, (symbol, session, order_id)), violations),
             ProtectionEvent::Permissions(session, permissions) => {
                 self.risk.permissions.insert(session, permissions);
                 for book in self.books.values_mut() {
@@ -409,7 +413,7 @@ impl JournalModel {
             }) => {
                 self.cancel_orders(
                     timestamp,
-                    (Owners::Any, Some(symbol)),
+                    (Owners::OneOrder, Some(symbol)),
                     (CancelReason::Operator, None),
                     |_, order| (order.session, order.order_id) == (session, order_id),
                 );

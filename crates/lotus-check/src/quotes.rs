@@ -1,5 +1,6 @@
 //! The reference model of mass quotes, their protection and their withdrawal.
 
+use crate::cancel_jobs::Job;
 use crate::journal::JournalModel;
 use crate::reference_book::ReferenceOrder;
 use crate::violations::{Violations, add_violation};
@@ -288,27 +289,21 @@ impl JournalModel {
         self.quotes.actions.push_back(AppliedRequest { outcome: Ok(event.sequence), ..action });
     }
 
-    /// Returns the number of canceled quotes.
-    pub(crate) fn withdraw_quotes(
-        &mut self,
-        (timestamp, reason): (Timestamp, CancelReason),
-        session: SessionId,
+    /// Returns the live quotes in the order of their withdrawal.
+    pub(crate) fn list_quotes(
+        &self,
+        sessions: &[SessionId],
         symbols: &[Symbol],
         only_side: Option<Side>,
-    ) -> u64 {
-        let mut count = 0;
-        for symbol in symbols {
-            for side in SIDES.into_iter().filter(|&side| only_side.unwrap_or(side) == side) {
-                let book = self.books.get_mut(symbol).expect("the instrument is listed");
-                if let Some(event) =
-                    book.cancel_order(session, OrderId::from_quote_side(side), reason)
-                {
-                    self.output.add_event(timestamp, *symbol, &event);
-                    count += 1;
-                }
-            }
+    ) -> VecDeque<(Symbol, SessionId, OrderId)> {
+        let mut keys = VecDeque::new();
+        for (&session, &symbol) in sessions.iter().flat_map(|it| std::iter::repeat(it).zip(symbols))
+        {
+            let sides = SIDES.into_iter().filter(|&side| only_side.unwrap_or(side) == side);
+            let quotes = sides.filter_map(|side| self.find_quote(session, symbol, side));
+            keys.extend(quotes.map(|quote| (symbol, session, quote.order_id)));
         }
-        count
+        keys
     }
 
     /// Follows a change of phase.
@@ -319,9 +314,9 @@ impl JournalModel {
         phase: TradingPhase,
     ) {
         if phase == TradingPhase::Halted && self.quotes.skipped_symbol.take() != Some(symbol) {
-            for (_, session) in self.quotes.sessions.clone() {
-                self.withdraw_quotes((time, CancelReason::Halt), session, &[symbol], None);
-            }
+            let sessions = Vec::from_iter(self.quotes.sessions.iter().map(|key| key.1));
+            let orders = self.list_quotes(&sessions, &[symbol], None);
+            self.continue_job(time, &mut Job::new(orders, CancelReason::Halt, None), u64::MAX);
         }
     }
 
@@ -339,14 +334,18 @@ impl JournalModel {
         let symbols = Vec::from_iter(symbols.filter(|other| other.get_product() == product));
         let sessions = self.quotes.sessions.iter().filter(|key| key.0 == firm);
         let sessions = Vec::from_iter(sessions.map(|key| key.1));
-        for &session in &sessions {
-            self.withdraw_quotes(
-                (timestamp, CancelReason::QuoteProtection),
-                session,
-                &symbols,
-                None,
-            );
-        }
+        let orders = self.list_quotes(&sessions, &symbols, None);
+        let mut job = Job::new(orders, CancelReason::QuoteProtection, None);
+        job.trigger = Some((firm, symbol, sessions));
+        self.start_job(timestamp, job);
+    }
+
+    pub(crate) fn report_trigger(
+        &mut self,
+        timestamp: Timestamp,
+        (firm, symbol): (FirmId, Symbol),
+        sessions: Vec<SessionId>,
+    ) {
         for session in sessions {
             let state = self.quotes.create_state(firm, symbol, None);
             self.output.add_report(timestamp, symbol, session, state);

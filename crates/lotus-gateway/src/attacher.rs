@@ -10,7 +10,7 @@
 use crate::Gateway;
 use crate::route::Stream;
 use lotus_frames::{Lease, Upstream};
-use lotus_ledger::{Attach, AttachBatch, AttachReply};
+use lotus_ledger::{Attach, AttachBatch, AttachError, AttachReply};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_types::{DisconnectPolicy, LoginVersion, PartitionId, SessionId, charge_reductions};
 use std::collections::{BTreeMap, BTreeSet};
@@ -162,7 +162,10 @@ impl Attacher {
             let Attach { session, login, .. } = registration.attach;
             if !self.closed_serials.contains(&serial) {
                 connections.push((session, login.token));
-            } else if reply.get_outcome(login.token).is_err() {
+            } else if reply
+                .get_outcome(login.token)
+                .is_err_and(|it| it != AttachError::PendingOutcome)
+            {
                 self.remove_connection(serial);
             } else if let Some(lease) = registration.unannounced_close.take() {
                 self.gateway.announcements.record_change(session, lease);

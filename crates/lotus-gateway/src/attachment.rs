@@ -108,6 +108,9 @@ pub(super) fn explain_refusal(
             LogoutReason::Move,
             format!("the login was revoked in partition {partition}; log in again"),
         ),
+        AttachError::PendingOutcome => {
+            (LogoutReason::Move, format!("a request has no outcome yet in partition {partition}"))
+        }
         AttachError::OtherFirm => (
             LogoutReason::Revoked,
             format!(
@@ -176,9 +179,7 @@ impl Member {
         let is_attached = is_current && attachment.is_confirmed();
         let is_attaching = attachment.has_sent_attach && attachment.attach_nonce == stream.nonce;
         if !is_attached && !is_attaching {
-            (attachment.attach_nonce, attachment.has_sent_attach) = (stream.nonce, true);
-            let _ = (self.gateway.attacher)
-                .call(|attacher, _| attacher.send_batch(partition, stream, serial..serial + 1));
+            self.send_attach(partition, stream, serial);
         }
         if is_current && !has_gap {
             return self.settle_requests(partition, stream);
@@ -261,6 +262,24 @@ impl Member {
         }
     }
 
+    fn send_attach(&mut self, partition: PartitionId, stream: Stream, serial: u64) {
+        let attachment = self.get_attachment(partition);
+        (attachment.attach_nonce, attachment.has_sent_attach) = (stream.nonce, true);
+        let _ = (self.gateway.attacher)
+            .call(|attacher, _| attacher.send_batch(partition, stream, serial..serial + 1));
+    }
+
+    /// Asks again for the result of an attach that has taken effect. The commits pace the attempts.
+    #[cold]
+    fn repeat_attach(&mut self, partition: PartitionId) {
+        self.announce_lease();
+        self.get_attachment(partition).is_required = true;
+        self.mark_active(partition);
+        if let Some((stream, serial)) = self.get_route(partition).get_stream().zip(self.serial) {
+            self.send_attach(partition, stream, serial);
+        }
+    }
+
     /// Handles the partition's decision on the login with `token`.
     pub fn handle_attach(
         &mut self,
@@ -273,6 +292,9 @@ impl Member {
         }
         if let Err(AttachError::Superseded(winner)) = outcome {
             self.check_superseded(winner)?;
+        } else if outcome == Err(AttachError::PendingOutcome) {
+            self.repeat_attach(partition);
+            return Ok(());
         }
         let (route, session) = (self.get_route(partition), self.session);
         let attachment = self.get_attachment(partition);

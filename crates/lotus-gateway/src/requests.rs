@@ -22,8 +22,8 @@ use std::time::Duration;
 
 /// A request without an outcome for this long, on a stream that seems healthy, causes a fence.
 const FENCE_AFTER: Duration = Duration::from_millis(500);
-/// The same for a mass cancel or kill switch. A large one runs in steps, and a fence would make its
-/// partition complete it at once.
+/// The same for a mass cancel or kill switch. A large one runs in steps, and a fence would make every
+/// connection attach again.
 const FENCE_MASS_CANCEL_AFTER: Duration = Duration::from_secs(5);
 /// How long a member should wait for the partitions to move credit.
 const CREDIT_TRANSFER_TIME: Duration = Duration::from_millis(20);

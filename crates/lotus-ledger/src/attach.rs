@@ -3,6 +3,7 @@
 //! Every login attaches to every partition, and most never send a request there. Such a session has
 //! only an [`IdleSession`]. Its first request creates the [`SessionRecord`].
 
+use crate::protection::Requesters;
 use crate::session_map::SessionKey;
 use crate::sessions::{SessionRecord, SessionTable};
 use crate::versioned::AddedIn;
@@ -94,7 +95,7 @@ impl Attached {
     }
 }
 
-/// Why an attach has changed nothing.
+/// Why an attach has no result. Apart from `PendingOutcome`, it has changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AttachError {
     /// This login holds the session.
@@ -107,6 +108,9 @@ pub enum AttachError {
     Revoked,
     /// The session has traded in the partition for another firm or risk group.
     OtherFirm,
+    /// The attach has taken effect, but an earlier request of the session has no outcome yet. It must be
+    /// repeated. Only rules version 5 has this.
+    PendingOutcome,
 }
 
 /// The last login of a session that has never sent a request to the partition. It is ignored once
@@ -168,10 +172,11 @@ impl Ledger {
     ) {
         charge_reductions(batch.attaches.len());
         let (generation, mut exceptions) = (self.sessions.generation, Vec::new());
+        let requesters = self.list_requesters();
         for attaches in batch.attaches.chunks(PREFETCH_LENGTH) {
             self.sessions.prefetch_attaches(attaches);
             for attach in attaches {
-                let outcome = self.apply_attach(gateway, attach, timestamp, sink);
+                let outcome = self.apply_attach((gateway, attach), &requesters, timestamp, sink);
                 if outcome != Ok(Attached::create_empty(generation)) {
                     exceptions.push((attach.login.token, outcome));
                 }
@@ -199,8 +204,8 @@ impl Ledger {
 
     fn apply_attach(
         &mut self,
-        gateway: GatewayId,
-        attach: &Attach,
+        (gateway, attach): (GatewayId, &Attach),
+        requesters: &Requesters,
         timestamp: Timestamp,
         sink: &mut impl OutputSink,
     ) -> Result<Attached, AttachError> {
@@ -221,7 +226,9 @@ impl Ledger {
             self.close_request_ids(session);
             self.sessions.replace_connection(gateway, attach);
         }
-        self.sessions.describe_connection(session)
+        let is_deferred = self.defer_attach(requesters, session, holder != Some((gateway, login)));
+        let attached = self.sessions.describe_connection(session)?;
+        if is_deferred { Err(AttachError::PendingOutcome) } else { Ok(attached) }
     }
 }
 
@@ -298,6 +305,14 @@ impl SessionTable {
                 cancel_on_disconnect: record.cancel_on_disconnect,
                 is_auxiliary: record.is_auxiliary,
             });
+        }
+    }
+
+    /// Makes all reports so far precede the current connection of `session`.
+    pub(crate) fn advance_initial_position(&mut self, session: SessionId) {
+        if let Some(&position) = self.initial_positions.get(session) {
+            let report_number = self.get_last_report_number(session);
+            self.initial_positions.insert(InitialPosition { report_number, ..position });
         }
     }
 

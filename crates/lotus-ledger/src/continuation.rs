@@ -6,8 +6,7 @@
 use super::day_end::DayEnd;
 use super::itch::Restatement;
 use super::protection::{JobSteps, MassStatus, Sweep};
-use super::quotes::{QuoteSteps, Withdrawal};
-use super::restrictions::VenuePass;
+use super::quotes::QuoteSteps;
 use super::risk::UncoveredOrders;
 use super::uncross::Uncross;
 use super::{
@@ -24,8 +23,6 @@ pub(super) enum Continuation {
     Uncross(Uncross),
     DayEnd(DayEnd),
     Quotes(Box<QuoteSteps>),
-    Withdrawal(Withdrawal),
-    Venue(VenuePass),
     UncoveredOrders(UncoveredOrders),
     /// The start of the ITCH session that follows a skipped day.
     DaySkip(Restatement),
@@ -71,14 +68,12 @@ impl Ledger {
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
             Continuation::Quotes(steps) => self.continue_mass_quote(steps, step),
-            Continuation::Withdrawal(withdrawal) => self.continue_withdrawal(withdrawal, step),
             Continuation::DaySkip(restatement) => self.continue_day_skip(restatement, step),
             Continuation::Match(instrument, request_id) => {
                 self.continue_match(*instrument, *request_id, step)
             }
             Continuation::NextStop => self.activate_next_stop(step).map(|()| true),
             Continuation::UncoveredOrders(orders) => self.cancel_uncovered_order(orders, step),
-            Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
             Continuation::UnpreparedRequest(command, firm, order_count, prepared_count) => step
                 .repeat_command(|step| {
                     self.apply_action(command, (*firm, *order_count), *prepared_count, step)

@@ -187,7 +187,7 @@ impl Ledger {
         let start = commands;
         let command = Command::take_from(&mut commands)
             .or(Err(ApplyError::Malformed(step.position.index)))?;
-        if self.has_cancel_jobs() && self.complete_jobs_before(&command) {
+        if self.has_cancel_jobs() && self.complete_jobs_before(&command, step) {
             // It is read again after those jobs.
             return Ok(start);
         }

@@ -20,9 +20,13 @@ impl ExemptOrders {
         self.sessions.get(&session).is_some_and(|orders| orders.contains(&(symbol, order_id)))
     }
 
+    pub fn contains_session(&self, session: SessionId) -> bool {
+        self.sessions.contains_key(&session)
+    }
+
     /// Makes the policy of an ordinary login cover all of the session's orders.
     pub fn remove_session(&mut self, session: SessionId) {
-        if !self.sessions.contains_key(&session) {
+        if !self.contains_session(session) {
             return;
         }
         let orders = self.sessions.remove(&session).filter(|orders| !orders.is_empty());

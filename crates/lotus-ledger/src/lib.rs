@@ -292,7 +292,8 @@ impl Ledger {
             }
             Command::Fence { gateway, nonce } => {
                 let state = self.sessions.apply_fence(gateway);
-                step.sink.handle_fence(gateway, nonce, state);
+                let has_pending_outcome = self.fence_requesters(gateway);
+                step.sink.handle_fence(gateway, nonce, state, has_pending_outcome);
             }
             Command::StartFormat2 => self.set_rules_version(2, step)?,
             Command::StartFormat3 => self.set_rules_version(3, step)?,

@@ -125,6 +125,13 @@ impl Ledger {
             self.finish_market_command(self.trading_day.get_market_phase(), step);
             return Ok(());
         }
+        if let MarketCommand::Advance(instrument)
+        | MarketCommand::ExemptFromHalt(instrument, _)
+        | MarketCommand::ResumeWithAll { instrument, .. }
+        | MarketCommand::Resume { instrument, .. } = command
+        {
+            self.follow_venue_halt(instrument, step)?;
+        }
         if let Some((instrument, preparation)) = self.find_preparation(command, step.timestamp)
             && !self.prepare_book(instrument, &preparation, step)?
         {
@@ -165,7 +172,7 @@ impl Ledger {
             MarketCommand::HaltWithAll(instrument) => self.halt_with_all(instrument, step)?,
             MarketCommand::ChangeRestriction(change) => self.change_restriction(change, step)?,
             MarketCommand::ExemptFromHalt(instrument, id) => self.exempt_from_halt(instrument, id),
-            MarketCommand::ResumeVenue(auction_ms) => self.resume_venue(auction_ms),
+            MarketCommand::ResumeVenue(auction_ms) => self.resume_venue(auction_ms, step),
             MarketCommand::CutJournal(cut_count) | MarketCommand::CatchUpJournalCut(cut_count) => {
                 let day = &mut self.trading_day;
                 if day.journal_cuts.len() == cut_count as usize {
@@ -280,6 +287,9 @@ impl Ledger {
         instrument: InstrumentIndex,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        if self.has_cancel_jobs() {
+            self.follow_venue_halt(instrument, step)?;
+        }
         let day = &self.trading_day;
         let target = day.get_market_phase();
         let is_due = target != TradingPhase::Continuous
@@ -397,6 +407,14 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         let day = &self.trading_day;
         match day.find_step(instrument, step.timestamp) {
+            // The leader repeats the command.
+            Some(InstrumentStep::EnterPhase(_))
+                if self.has_cancel_jobs()
+                    && self.rules_version >= 5
+                    && self.may_select_in_book(instrument, step)? =>
+            {
+                Ok(())
+            }
             Some(InstrumentStep::EnterPhase(phase)) => {
                 if self.is_uncross_overdue(step.timestamp)
                     && day.instruments[instrument as usize].phase.get_auction().is_some()

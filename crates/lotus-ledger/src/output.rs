@@ -91,8 +91,16 @@ pub trait OutputSink {
     fn handle_supersede(&mut self, _gateway: GatewayId, _session: SessionId, _winner: Login) {}
     /// A register was read or written for this gateway.
     fn handle_checkpoint(&mut self, _gateway: GatewayId, _reply: CheckpointReply) {}
-    /// A gateway's fence started a new epoch.
-    fn handle_fence(&mut self, _gateway: GatewayId, _nonce: u64, _state: GatewayState) {}
+    /// A gateway's fence started a new epoch. With `has_pending_outcome`, one of its earlier requests
+    /// has yet to get its report, which only an attach can tell.
+    fn handle_fence(
+        &mut self,
+        _: GatewayId,
+        _nonce: u64,
+        _: GatewayState,
+        _has_pending_outcome: bool,
+    ) {
+    }
 }
 
 /// Discards all output.

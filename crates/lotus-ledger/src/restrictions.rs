@@ -3,7 +3,7 @@
 //! A command that can let orders trade carries the ids that it read at its start. It is *superseded*
 //! if its subject depends on a command that it did not read.
 
-use crate::protection::Requester;
+use crate::protection::{Job, JobKind, JobOwner, JobProgress, Requester};
 use crate::{
     ApplyError, Books, Continuation, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step,
 };
@@ -27,12 +27,6 @@ pub(crate) struct RestrictionState {
     pending_resumption: Option<Option<u32>>,
     /// The commands that have changed each subject other than a restriction, oldest first.
     recent_ids: BTreeMap<CommandSubject, VecDeque<u64>>,
-}
-
-/// A halt or resumption of all instruments. It takes one step for each.
-pub(crate) struct VenuePass {
-    next_instrument: InstrumentIndex,
-    operation: RestrictionOperation,
 }
 
 impl Ledger {
@@ -153,7 +147,7 @@ impl Ledger {
                 self.apply_current_action(action, requester, step)?;
             }
             (RestrictionScope::Venue, RestrictionOperation::Engage) => {
-                self.start_venue_pass(operation)
+                self.start_venue_pass(operation, step)
             }
             (RestrictionScope::Venue, RestrictionOperation::Release { auction_ms }) => {
                 state.exemptions.retain(|&(halt_id, _)| halt_id != command_id);
@@ -181,41 +175,76 @@ impl Ledger {
         self.restriction_state.pending_resumption.map(MarketCommand::ResumeVenue)
     }
 
-    pub(crate) fn resume_venue(&mut self, auction_ms: Option<u32>) {
+    pub(crate) fn resume_venue(
+        &mut self,
+        auction_ms: Option<u32>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
         self.restriction_state.pending_resumption = None;
-        self.start_venue_pass(RestrictionOperation::Release { auction_ms });
+        self.start_venue_pass(RestrictionOperation::Release { auction_ms }, step);
     }
 
     /// Returns whether a halt or resumption of all instruments has reached only some.
     pub fn is_in_venue_pass(&self) -> bool {
-        matches!(self.continuation.as_deref(), Some(Continuation::Venue(_)))
+        [JobOwner::Halt, JobOwner::Resumption].into_iter().any(|owner| {
+            self.cancel_jobs.jobs.contains_key(&(owner, 0))
+                || matches!(self.continuation.as_deref(), Some(Continuation::JobSteps(steps)) if steps.is_working_for(owner))
+        })
     }
 
-    fn start_venue_pass(&mut self, operation: RestrictionOperation) {
-        self.set_continuation(Continuation::Venue(VenuePass { next_instrument: 0, operation }));
+    /// Replaces an unfinished pass of the same kind.
+    fn start_venue_pass(
+        &mut self,
+        operation: RestrictionOperation,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let owner = match operation {
+            RestrictionOperation::Engage => JobOwner::Halt,
+            RestrictionOperation::Release { .. } => JobOwner::Resumption,
+        };
+        let job =
+            Job::new(JobKind::Phases(operation), self.get_instrument_range(), Requester::Venue);
+        let max_count = self.limit_first_step(self.work_limits.cancel_step_length);
+        self.start_jobs([((owner, 0), job)], max_count);
+        self.finish_market_command(self.trading_day.get_market_phase(), step);
     }
 
-    /// Halts or resumes the next instrument, and returns whether none was left.
+    /// Halts or resumes the next instrument.
     pub(crate) fn continue_venue_pass(
         &mut self,
-        pass: &mut VenuePass,
+        job: &mut Job,
+        operation: RestrictionOperation,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        let instrument = pass.next_instrument;
-        let Some(state) = self.trading_day.instruments.get(instrument as usize) else {
-            self.finish_market_command(self.trading_day.get_market_phase(), step);
-            return Ok(true);
-        };
+    ) -> Result<JobProgress, ApplyError> {
+        let Some(instrument) = job.instruments.next() else { return Ok(JobProgress::Complete) };
         charge_reductions(1);
+        let (first_feed_number, mut work_count) = (self.feed_number, 1);
         if self.has_venue_halt(instrument) {
+            work_count += self.quotes.estimate_search_cost() as u64;
             self.halt_with_all(instrument, step)?;
-        } else if let RestrictionOperation::Release { auction_ms } = pass.operation
-            && state.is_halted_with_all
+        } else if let RestrictionOperation::Release { auction_ms } = operation
+            && self.trading_day.instruments[instrument as usize].is_halted_with_all
         {
             self.resume_instrument(instrument, auction_ms, step)?;
         }
-        pass.next_instrument += 1;
-        Ok(false)
+        Ok(JobProgress::Worked(work_count + self.feed_number - first_feed_number))
+    }
+
+    /// Halts `instrument` ahead of its turn, if a halt of the venue is in progress. It must precede
+    /// every command that could let the instrument trade.
+    #[cold]
+    pub(crate) fn follow_venue_halt(
+        &mut self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let job = self.cancel_jobs.jobs.get(&(JobOwner::Halt, 0));
+        match job.is_some_and(|job| job.instruments.contains(&instrument))
+            && self.has_venue_halt(instrument)
+        {
+            true => self.halt_with_all(instrument, step),
+            false => Ok(()),
+        }
     }
 
     /// Leaves an earlier halt of `instrument` as it is.

@@ -45,7 +45,8 @@ impl Ledger {
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;
         step.sink.handle_rules_version(version);
-        self.start_tracking(None, step)
+        self.start_tracking(None);
+        Ok(())
     }
 }
 

@@ -133,6 +133,7 @@ impl Replay {
             let head = BookHead::decode(book_bytes, version, &mut books.pool);
             books.heads.push(head.map_err(|error| error.to_string())?);
         }
+        ledger.cancel_jobs.group_orders(&mut books.pool);
         ledger.has_moved_sessions = books.iterate_books().any(|book| {
             book.iterate_live_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
         });

@@ -229,6 +229,11 @@ impl MarketController {
         // No order is accepted while the day ends, so only cancels wait behind a larger batch.
         let window = if day.is_ending() { partition.options.commit_window as usize } else { 0 };
         let max_cost = BATCH_COST.max(2 * window);
+        if batch.is_empty() && ledger.is_in_venue_pass() {
+            // Each of its steps changes `revision`, and would cause a search of all instruments.
+            self.accepted_requests = AcceptedRequests::All;
+            return now + EXPIRY_INTERVAL;
+        }
         if batch.is_empty() && !(must_not_trade && has_auction(day)) && !awaits_credit(ledger) {
             batch = self.plan_steps(day, count_orders, log_time, max_cost);
         }

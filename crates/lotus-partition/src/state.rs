@@ -301,9 +301,15 @@ impl OutputSink for LiveSink<'_> {
         self.send_item(gateway, &Downstream::Checkpoint(reply));
     }
 
-    fn handle_fence(&mut self, gateway: GatewayId, nonce: u64, state: GatewayState) {
+    fn handle_fence(
+        &mut self,
+        gateway: GatewayId,
+        nonce: u64,
+        state: GatewayState,
+        has_pending_outcome: bool,
+    ) {
         if let Some(streams) = &mut self.streams {
-            streams.handle_fence(gateway, nonce, state, self.reports);
+            streams.handle_fence(gateway, nonce, (state, has_pending_outcome), self.reports);
         }
     }
 }

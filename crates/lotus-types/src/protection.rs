@@ -282,6 +282,18 @@ pub enum ProtectionEvent {
         /// The most orders that it cancels now.
         max_count: u64,
     },
+    /// A withdrawal of quotes or a large mass cancel of all firms cancels this order next. Its only
+    /// `CancelStep` completes it.
+    JobCancel {
+        /// See [`CancelStep`](Self::CancelStep).
+        job_number: u64,
+        /// The order's instrument.
+        symbol: Symbol,
+        /// Its owner.
+        session: SessionId,
+        /// The owner's name for it.
+        order_id: crate::OrderId,
+    },
     /// The firm's fills have reached its limits in the product of this instrument. The withdrawal follows.
     QuoteTrigger(FirmId, Symbol),
 }

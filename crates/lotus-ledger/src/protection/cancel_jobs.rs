@@ -1,22 +1,18 @@
-//! Large mass cancels, which the leader logs in steps (`journal/cancel-jobs.md`).
+//! Jobs: the commands whose work grows with the partition, which the leader logs in steps
+//! (`journal/cancel-jobs.md`, `journal/jobs.md`).
 //!
-//! From its start, no order that a job selects can trade or escape: a request that would reach one is
-//! declined, and so are its owner's orders. Any other command that could depend on those orders
-//! first completes the job. So does a fence or an attach of the requester, after which a request
-//! without a report counts as void.
-//!
-//! A job cancels by instrument and then by reference, so its only cursor is an instrument index.
+//! A job is a cursor in the replicated state. A step advances it by an amount of work that depends on
+//! no cache. Other commands are applied between the steps, unless they [conflict](super::job_conflicts).
 
-use super::ProtectionCommand;
 use super::sweep::{OrderFilter, Requester, Scope};
-use crate::{
-    ApplyError, Books, Command, Continuation, InstrumentIndex, Ledger, MarketCommand, OutputSink,
-    RequestCommand, Step,
-};
-use lotus_book::{OrderPool, Owner, RestingOrder, Selection};
+use crate::quotes::Withdrawal;
+use crate::risk::ExposureScan;
+use crate::versioned::AddedIn;
+use crate::{ApplyError, Books, Command, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::{OrderPool, Owner, Selection};
 use lotus_types::{
-    Action, CancelReason, FirmId, ProtectionAction, ProtectionEvent, SessionId, Side, Symbol,
-    TimeInForce, WorkLimits, charge_reductions,
+    CancelReason, FirmId, OrderId, ProtectionEvent, RestrictionOperation, SessionId, Side,
+    WorkLimits, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -27,79 +23,168 @@ use std::ops::Range;
 const MAX_STEP_JOB_COUNT: usize = 32;
 const SESSIONS_PER_REDUCTION: usize = 16;
 
-/// The owner of a job's orders, and the job's number in the partition, from 1.
-type JobKey = (Owner, u64);
+/// Whose orders a job selects. The order of the variants is part of the snapshot format.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum JobOwner {
+    Session(SessionId),
+    Firm(FirmId),
+    AllFirms,
+    /// A halt of the venue, which selects no order.
+    Halt,
+    /// Likewise its resumption.
+    Resumption,
+}
+
+impl JobOwner {
+    pub(super) fn to_order_owner(self) -> Option<Owner> {
+        match self {
+            Self::Session(session) => Some(Owner::Session(session)),
+            Self::Firm(firm) => Some(Owner::Firm(firm)),
+            Self::AllFirms | Self::Halt | Self::Resumption => None,
+        }
+    }
+}
+
+/// The owner and the number. Mass cancels count from 1, and the only other job of an owner has 0.
+pub(crate) type JobKey = (JobOwner, u64);
+
+/// Before rules version 5, only `Orders` outlasts the command that starts it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) enum JobKind {
+    /// Cancels the owner's orders, by instrument and then by reference.
+    #[default]
+    Orders,
+    /// Cancels every order, by instrument and then in priority order.
+    Books,
+    /// Cancels quotes.
+    Quotes(Withdrawal),
+    /// Halts or resumes the instruments.
+    Phases(RestrictionOperation),
+    /// Adds a firm's live orders to its exposure.
+    Exposure(ExposureScan),
+}
+
+/// What has happened to the connection of a job's requester. Its gateway asks for an attach after
+/// either event, and then counts a request without a report as void.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum ConnectionState {
+    #[default]
+    Current,
+    Fenced,
+    Replaced,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Job {
-    /// The books that it has yet to pass.
-    instruments: Range<InstrumentIndex>,
+pub(crate) struct Job {
+    /// The books that it has yet to pass. A `Quotes` job has a cursor of its own.
+    pub instruments: Range<InstrumentIndex>,
     /// The first book that it selects.
-    first_instrument: InstrumentIndex,
-    side: Option<Side>,
-    reason: CancelReason,
-    requester: Requester,
+    pub(super) first_instrument: InstrumentIndex,
+    pub side: Option<Side>,
+    pub reason: CancelReason,
+    pub requester: Requester,
     /// The identifiers that the outcome of a FIX request repeats.
     fix_request: Option<Box<crate::labels::PendingRequest>>,
     /// The number of the first job of the same request. The last to finish gives the outcome.
     first_number: u64,
-    canceled_count: u64,
+    pub canceled_count: u64,
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub kind: JobKind,
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) connection_state: ConnectionState,
 }
 
 impl Job {
-    fn create_filter(&self, books: Range<InstrumentIndex>) -> lotus_book::OrderFilter {
+    pub fn new(kind: JobKind, instruments: Range<InstrumentIndex>, requester: Requester) -> Self {
+        Self {
+            first_instrument: instruments.start,
+            instruments,
+            side: None,
+            reason: CancelReason::Operator,
+            requester,
+            fix_request: None,
+            first_number: 0,
+            canceled_count: 0,
+            kind,
+            connection_state: ConnectionState::Current,
+        }
+    }
+
+    pub(super) fn create_filter(&self, books: Range<InstrumentIndex>) -> lotus_book::OrderFilter {
         let is_day_only = self.reason == CancelReason::Disconnected;
         lotus_book::OrderFilter { books, side: self.side, is_day_only }
+    }
+
+    /// Returns the owner whose orders its steps read from the index of the owners.
+    fn find_indexed_owner(&self, owner: JobOwner) -> Option<Owner> {
+        owner.to_order_owner().filter(|_| !matches!(self.kind, JobKind::Quotes(_)))
     }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CancelJobs {
-    jobs: BTreeMap<JobKey, Job>,
+    /// It lacks the job whose step is being applied.
+    pub jobs: BTreeMap<JobKey, Job>,
     started_count: u64,
     /// Whether a session had orders of a firm that it had left, when the limits were set. A firm's
     /// orders are then those of its sessions, and one command cancels them.
-    has_moved_orders: bool,
+    pub has_moved_orders: bool,
     /// The job of the last step. The jobs take turns.
     last_key: Option<JobKey>,
+    /// The requesters of the jobs with [`ConnectionState::Replaced`].
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) replaced_sessions: std::collections::BTreeSet<SessionId>,
     /// The applied [`Command::ContinueCancels`] since this ledger was decoded.
     #[serde(skip)]
     step_count: u64,
 }
 
 impl CancelJobs {
-    fn iterate_in_turn(&self) -> impl Iterator<Item = JobKey> {
+    fn iterate_in_turn(&self) -> impl Iterator<Item = (&JobKey, &Job)> {
         let later = self.jobs.range((self.last_key.map_or(Unbounded, Excluded), Unbounded));
-        later.chain(&self.jobs).take(self.jobs.len()).map(|(&key, _)| key)
+        later.chain(&self.jobs).take(self.jobs.len())
     }
 
-    /// Returns the jobs that select orders of `session` or `firm` in `instrument`, or in any.
-    fn iterate_covering(
-        &self,
-        session: SessionId,
-        firm: FirmId,
-        instrument: Option<InstrumentIndex>,
-    ) -> impl Iterator<Item = &Job> {
-        [Owner::Session(session), Owner::Firm(firm)]
-            .into_iter()
-            .flat_map(|owner| self.jobs.range((owner, 0)..=(owner, u64::MAX)))
-            .map(|(_, job)| job)
-            .filter(move |job| {
-                instrument.is_none_or(|index| {
-                    (job.first_instrument..job.instruments.end).contains(&index)
-                })
-            })
+    /// Returns the number of a new mass cancel.
+    pub fn allocate_number(&mut self) -> u64 {
+        self.started_count += 1;
+        self.started_count
+    }
+
+    /// Restores what the steps so far have indexed in a `pool` that was decoded.
+    pub fn group_orders(&self, pool: &mut OrderPool) {
+        for owner in self.jobs.iter().filter_map(|(key, job)| job.find_indexed_owner(key.0)) {
+            while !pool.group_orders(owner) {}
+        }
     }
 }
 
-/// The part of a command in which jobs cancel orders.
+/// The part of a command in which jobs work.
 pub(crate) struct JobSteps {
     /// The last one is next.
     keys: Vec<JobKey>,
-    /// The most orders that each cancels.
+    /// The most work of each: one for a canceled order, or for another visit of about that cost.
     max_count: u64,
-    /// The orders that the current job may still cancel, once it has started.
-    remaining_count: Option<u64>,
+    /// Whether the command has started the jobs.
+    is_start: bool,
+    current: Option<JobStep>,
+}
+
+impl JobSteps {
+    /// Returns whether a job of `owner` has its step now.
+    pub fn is_working_for(&self, owner: JobOwner) -> bool {
+        self.current.as_ref().is_some_and(|current| current.key.0 == owner)
+    }
+}
+
+/// One job's part of a command.
+struct JobStep {
+    key: JobKey,
+    job: Job,
+    remaining_count: u64,
     stage: Stage,
     selection: Selection,
 }
@@ -109,6 +194,13 @@ enum Stage {
     FindBook,
     SelectBook,
     CancelOrders,
+}
+
+/// The result of a bounded part of a job.
+pub(crate) enum JobProgress {
+    /// It has done this much work, which is 0 if it has only filled caches.
+    Worked(u64),
+    Complete,
 }
 
 impl Ledger {
@@ -142,6 +234,14 @@ impl Ledger {
         self.cancel_jobs.step_count
     }
 
+    /// Returns `work_count`, or no limit unless every kind of job may outlast its first command.
+    pub(crate) fn limit_first_step(&self, work_count: u32) -> u64 {
+        match self.rules_version >= 5 && self.work_limits.max_atomic_cancel_count > 0 {
+            true => work_count.into(),
+            false => u64::MAX,
+        }
+    }
+
     /// Indexes the orders of the next jobs until `should_yield`, so that their step need not. Returns
     /// the command for those that are ready. It changes no outcome.
     pub fn prepare_cancel_step(
@@ -149,16 +249,16 @@ impl Ledger {
         pool: &mut OrderPool,
         should_yield: impl Fn() -> bool,
     ) -> Option<Command> {
-        let mut is_ready = |(owner, _): &JobKey| {
-            while !pool.group_orders(*owner) {
+        let mut is_ready = |&(key, job): &(&JobKey, &Job)| {
+            while job.find_indexed_owner(key.0).is_some_and(|owner| !pool.group_orders(owner)) {
                 if should_yield() {
                     return false;
                 }
             }
             true
         };
-        let keys = self.cancel_jobs.iterate_in_turn().take(MAX_STEP_JOB_COUNT);
-        let job_count = keys.take_while(|key| self.continuation.is_none() && is_ready(key)).count();
+        let jobs = self.cancel_jobs.iterate_in_turn().take(MAX_STEP_JOB_COUNT);
+        let job_count = jobs.take_while(|job| self.continuation.is_none() && is_ready(job)).count();
         (job_count > 0).then_some(Command::ContinueCancels(job_count as u8))
     }
 
@@ -172,204 +272,100 @@ impl Ledger {
         let max_count = self.work_limits.max_atomic_cancel_count as usize;
         let sessions = match filter.scope {
             _ if max_count == 0 || filter.instruments.is_empty() => return Ok(false),
+            Scope::AllSessions if self.rules_version >= 5 => None,
             Scope::AllSessions | Scope::Order(..) => return Ok(false),
             Scope::Firm(_) if self.cancel_jobs.has_moved_orders => return Ok(false),
-            Scope::Firm(firm) => self.sessions.firms.get_sessions(firm),
-            Scope::Sessions(ref sessions) => sessions,
+            Scope::Firm(firm) => Some(self.sessions.firms.get_sessions(firm)),
+            Scope::Sessions(ref sessions) => Some(&sessions[..]),
         };
-        let Range { start, end } = filter.instruments;
+        let OrderFilter { instruments: Range { start, end }, side, reason, .. } = *filter;
         let bound = match end - start {
             1 => step.read_book(start, |book| book.get_order_count())?,
             _ => step.books.get_pool().get_order_count(),
         };
-        if bound <= max_count {
-            return Ok(false);
-        }
-        charge_reductions(sessions.len() / SESSIONS_PER_REDUCTION);
-        let count_orders = |&session: &SessionId| {
-            self.sessions.get(session).map_or(0, |record| record.open_order_count as usize)
-        };
-        if sessions.iter().map(count_orders).sum::<usize>() <= max_count {
-            return Ok(false);
-        }
-        let owners = match filter.scope {
-            Scope::Firm(firm) => vec![Owner::Firm(firm)],
-            _ => Vec::from_iter(
-                sessions.iter().filter(|id| count_orders(id) > 0).map(|&id| Owner::Session(id)),
-            ),
+        let (kind, owners) = match sessions {
+            None if bound.max(filter.instruments.len()) <= max_count => return Ok(false),
+            None => (JobKind::Books, vec![JobOwner::AllFirms]),
+            Some(sessions) if bound <= max_count || self.count_orders(sessions) <= max_count => {
+                return Ok(false);
+            }
+            Some(_) if let Scope::Firm(firm) = filter.scope => {
+                (JobKind::Orders, vec![JobOwner::Firm(firm)])
+            }
+            Some(sessions) => {
+                let sessions = sessions.iter().filter(|&&id| self.count_orders(&[id]) > 0);
+                (JobKind::Orders, sessions.map(|&id| JobOwner::Session(id)).collect())
+            }
         };
         let fix_request = self.sessions.labels.request.take().map(Box::new);
         let first_number = self.cancel_jobs.started_count + 1;
+        let job = Job {
+            side,
+            reason,
+            fix_request,
+            first_number,
+            ..Job::new(kind, start..end, requester)
+        };
         for owner in owners {
-            let OrderFilter { side, reason, .. } = *filter;
-            let (instruments, first_instrument) = (start..end, start);
-            let job = Job {
-                instruments,
-                first_instrument,
-                side,
-                reason,
-                requester,
-                fix_request: fix_request.clone(),
-                first_number,
-                canceled_count: 0,
-            };
-            self.cancel_jobs.started_count += 1;
-            self.cancel_jobs.jobs.insert((owner, self.cancel_jobs.started_count), job);
+            let number = self.cancel_jobs.allocate_number();
+            self.cancel_jobs.jobs.insert((owner, number), job.clone());
         }
         Ok(true)
     }
 
+    /// Returns the number of the live orders of `sessions`.
+    pub(crate) fn count_orders(&self, sessions: &[SessionId]) -> usize {
+        charge_reductions(sessions.len() / SESSIONS_PER_REDUCTION);
+        let records = sessions.iter().filter_map(|&session| self.sessions.get(session));
+        records.map(|record| record.open_order_count as usize).sum()
+    }
+
+    /// Starts `jobs`, each of which does up to `max_count` units of work in the current command.
+    pub(crate) fn start_jobs(
+        &mut self,
+        jobs: impl IntoIterator<Item = (JobKey, Job)>,
+        max_count: u64,
+    ) {
+        let mut keys = Vec::new();
+        for (key, job) in jobs {
+            charge_reductions(1);
+            keys.push(key);
+            self.cancel_jobs.jobs.insert(key, job);
+        }
+        self.start_job_steps(keys, max_count, true);
+    }
+
     /// Returns whether an operator's command has started a job that is not complete.
     pub fn has_operator_job(&self, id: u64) -> bool {
-        (self.cancel_jobs.jobs.values()).any(
+        let current = match self.continuation.as_deref() {
+            Some(Continuation::JobSteps(steps)) => steps.current.as_ref().map(|it| &it.job),
+            _ => None,
+        };
+        (self.cancel_jobs.jobs.values().chain(current)).any(
             |job| matches!(job.requester, Requester::Operator { command_id } if command_id == id),
         )
-    }
-
-    /// Declines `command` and returns true if its outcome depends on an order that a job selects.
-    #[cold]
-    pub(crate) fn decline_if_canceling(
-        &self,
-        command: &RequestCommand,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        let Some((firm, gateway)) = self.sessions.find_sender(command) else { return Ok(false) };
-        let RequestCommand { session, instrument, action, .. } = *command;
-        let listed = Some(instrument).filter(|&index| (index as usize) < self.instruments.len());
-        let is_covered = self.cancel_jobs.iterate_covering(session, firm, listed).next().is_some();
-        let (side, limit, quantity) = match action {
-            Action::New { side, price, quantity, .. } => (side, price, quantity),
-            Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity),
-            Action::Protection(
-                ProtectionAction::OrderStatus { .. } | ProtectionAction::MassStatus { .. },
-            )
-            | Action::MassQuote { .. }
-                if is_covered =>
-            {
-                step.sink.handle_conflict(gateway, command);
-                return Ok(true);
-            }
-            _ => return Ok(false),
-        };
-        let state = self.get_risk_state(self.risk_controls.get_scope(session, firm));
-        if state.is_engaged_by_firm || state.is_engaged_by_operator || state.is_engaged_by_group {
-            return Ok(false);
-        }
-        let symbol = self.get_symbol(instrument, step.position)?;
-        let has_conflict = is_covered
-            || !self.pending_skips.contains(&step.position)
-                && step.read_book(instrument, |book| {
-                    // A trade can activate a stop, which may be selected or reach any order.
-                    let may_cascade = book.iterate_stops().next().is_some()
-                        && self
-                            .cancel_jobs
-                            .jobs
-                            .values()
-                            .any(|job| job.instruments.contains(&instrument));
-                    (book.iterate_reachable_orders(firm, side, limit, quantity))
-                        .any(|order| may_cascade || self.is_selected((instrument, symbol), &order))
-                })?;
-        if has_conflict {
-            step.sink.handle_conflict(gateway, command);
-        }
-        Ok(has_conflict)
-    }
-
-    fn is_selected(
-        &self,
-        (index, symbol): (InstrumentIndex, Symbol),
-        order: &RestingOrder,
-    ) -> bool {
-        charge_reductions(1);
-        self.cancel_jobs.iterate_covering(order.session, order.firm, Some(index)).any(|job| {
-            job.side.unwrap_or(order.side) == order.side
-                && (job.reason != CancelReason::Disconnected
-                    || order.time_in_force == TimeInForce::Day
-                        && !self.sessions.exempt_orders.contains_order(
-                            order.session,
-                            symbol,
-                            order.order_id,
-                        ))
-        })
-    }
-
-    /// Starts to complete the jobs that must precede `command`. Returns whether there are any.
-    #[cold]
-    pub(crate) fn complete_jobs_before(&mut self, command: &Command) -> bool {
-        use ProtectionCommand::*;
-        let conflicts_with = |&(&(owner, _), job): &(&JobKey, &Job)| {
-            let requester = match job.requester {
-                Requester::Member { session, .. } => self.sessions.get(session),
-                _ => None,
-            };
-            match command {
-                Command::Fence { gateway, .. } => {
-                    requester.is_some_and(|record| record.gateway == *gateway)
-                }
-                Command::Attach(_, batch) => batch.attaches.iter().any(|attach| {
-                    requester.is_some_and(|record| record.session == attach.session)
-                        || owner == Owner::Session(attach.session)
-                }),
-                Command::Market(MarketCommand::Advance(index)) => job.instruments.contains(index),
-                // Output before a generation would have numbers that the lost history has used.
-                Command::StartGeneration(_)
-                | Command::StartGenerationWithId(..)
-                | Command::DiscardRequests(_)
-                | Command::Request(_)
-                | Command::MassQuote(_)
-                | Command::RejectUnlisted(..)
-                | Command::ContinueCancels(_)
-                | Command::SetPermissions(_)
-                | Command::Credit(_)
-                | Command::Checkpoint(..)
-                | Command::CheckClaim(..)
-                | Command::Expire(_)
-                | Command::Site(_)
-                | Command::Market(
-                    MarketCommand::PublishImbalance(_) | MarketCommand::CutJournal(_),
-                )
-                | Command::Protection(
-                    Disconnect(_)
-                    | Revoke(_)
-                    | RevokeFirm(..)
-                    | FenceSessions(_)
-                    | OrderedAction { .. }
-                    | SetReferenceVersion(..)
-                    | SetDays(_)
-                    | SetDefaultLimits(_)
-                    | OverrideLimits(..),
-                ) => false,
-                Command::Market(MarketCommand::ChangeRestriction(change)) => {
-                    !matches!(change.scope, lotus_types::RestrictionScope::Firm(_))
-                }
-                _ => true,
-            }
-        };
-        charge_reductions(self.cancel_jobs.jobs.len());
-        let jobs = self.cancel_jobs.jobs.iter().filter(conflicts_with);
-        let keys = Vec::from_iter(jobs.map(|(&key, _)| key));
-        let has_conflict = !keys.is_empty();
-        if has_conflict {
-            self.start_job_steps(keys, u64::MAX);
-        }
-        has_conflict
     }
 
     /// Gives each of the next `job_count` jobs its share of a step.
     pub(crate) fn continue_cancels(&mut self, job_count: u8) {
         self.cancel_jobs.step_count += 1;
-        let keys = Vec::from_iter(self.cancel_jobs.iterate_in_turn().take(job_count.into()));
+        let jobs = self.cancel_jobs.iterate_in_turn().take(job_count.into());
+        let keys = Vec::from_iter(jobs.map(|(&key, _)| key));
         if let Some(&last_key) = keys.last() {
             self.cancel_jobs.last_key = Some(last_key);
             let max_count = u64::from(self.work_limits.cancel_step_length) / keys.len() as u64;
-            self.start_job_steps(keys, max_count.max(1));
+            self.start_job_steps(keys, max_count.max(1), false);
         }
     }
 
-    fn start_job_steps(&mut self, mut keys: Vec<JobKey>, max_count: u64) {
+    pub(super) fn start_job_steps(
+        &mut self,
+        mut keys: Vec<JobKey>,
+        max_count: u64,
+        is_start: bool,
+    ) {
         keys.reverse();
-        let (stage, selection) = (Stage::FindBook, Selection::default());
-        let steps = JobSteps { keys, max_count, remaining_count: None, stage, selection };
+        let steps = JobSteps { keys, max_count, is_start, current: None };
         self.set_continuation(Continuation::JobSteps(steps));
     }
 
@@ -379,67 +375,165 @@ impl Ledger {
         steps: &mut JobSteps,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        let Some(&key @ (owner, job_number)) = steps.keys.last() else { return Ok(true) };
-        let remaining_count = steps.remaining_count.get_or_insert_with(|| {
-            let event = ProtectionEvent::CancelStep { job_number, max_count: steps.max_count };
+        let Some(current) = &mut steps.current else {
+            let Some(key @ (_, job_number)) = steps.keys.pop() else { return Ok(true) };
+            charge_reductions(1);
+            let job = self.cancel_jobs.jobs.remove(&key).expect("a step's job exists");
+            if matches!(job.kind, JobKind::Orders) {
+                let event = ProtectionEvent::CancelStep { job_number, max_count: steps.max_count };
+                step.sink.handle_protection(step.timestamp, event);
+            }
+            let (remaining_count, stage, selection) =
+                (steps.max_count, Stage::FindBook, Selection::default());
+            steps.current = Some(JobStep { key, job, remaining_count, stage, selection });
+            return Ok(false);
+        };
+        let (key, job) = (current.key, &mut current.job);
+        let progress = match job.kind {
+            _ if current.remaining_count == 0 => JobProgress::Worked(0),
+            JobKind::Orders => self.cancel_owner_orders(current, step)?,
+            JobKind::Books => self.cancel_book_order(current, step)?,
+            JobKind::Quotes(_) => self.continue_withdrawal(key.1, job, step)?,
+            JobKind::Phases(operation) => self.continue_venue_pass(job, operation, step)?,
+            JobKind::Exposure(ref mut scan) => self.continue_scan(scan, step),
+        };
+        if let JobProgress::Worked(count) = progress {
+            current.remaining_count = current.remaining_count.saturating_sub(count);
+            if current.remaining_count > 0 {
+                return Ok(false);
+            }
+        }
+        let mut job = steps.current.take().expect("it has just worked").job;
+        if matches!(progress, JobProgress::Complete) {
+            self.finish_job((key, job), steps.is_start, step);
+            return Ok(false);
+        } else if steps.is_start {
+            job.fix_request = self.sessions.labels.request.take().map(Box::new);
+            self.withdraw_from_traded_book(key.1, &mut job, step)?;
+        }
+        self.cancel_jobs.jobs.insert(key, job);
+        Ok(false)
+    }
+
+    fn finish_job(
+        &mut self,
+        ((_, job_number), job): (JobKey, Job),
+        is_start: bool,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let Job { requester, canceled_count, first_number, connection_state, .. } = job;
+        let has_parts =
+            matches!((&job.kind, requester), (JobKind::Orders, Requester::Member { .. }));
+        let mut jobs = self.cancel_jobs.jobs.values_mut().take_while(|_| has_parts);
+        if let Some(other) = jobs.find(|other| other.first_number == first_number) {
+            other.canceled_count += canceled_count;
+            return;
+        } else if !is_start {
+            self.sessions.labels.request = job.fix_request.map(|request| *request);
+        }
+        if job_number > 0 && !matches!(job.kind, JobKind::Orders) {
+            let event = ProtectionEvent::CancelStep { job_number, max_count: u64::MAX };
             step.sink.handle_protection(step.timestamp, event);
-            steps.max_count
-        });
-        let job = self.cancel_jobs.jobs.get_mut(&key).expect("a step's job exists");
-        let (pool, book) = (step.books.get_pool(), job.instruments.start);
-        let mut is_finished = false;
-        match steps.stage {
+        }
+        match job.kind {
+            JobKind::Orders | JobKind::Books => {
+                self.complete_request(requester, canceled_count, step)
+            }
+            JobKind::Quotes(withdrawal) => {
+                self.finish_withdrawal(&withdrawal, (requester, canceled_count), step)
+            }
+            JobKind::Phases(_) => {}
+            JobKind::Exposure(scan) => self.finish_scan(&scan, requester, step),
+        }
+        if let (Requester::Member { session, .. }, ConnectionState::Replaced) =
+            (requester, connection_state)
+        {
+            self.release_connection(session);
+        }
+    }
+
+    fn cancel_owner_orders(
+        &mut self,
+        JobStep { key, job, stage, selection, .. }: &mut JobStep,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<JobProgress, ApplyError> {
+        let owner = key.0.to_order_owner().expect("the job has a session or a firm");
+        let (pool, book, previous_count) =
+            (step.books.get_pool(), job.instruments.start, job.canceled_count);
+        match stage {
             Stage::FindBook if !pool.group_orders(owner) => {}
             Stage::FindBook => {
-                if let Some(book) =
-                    pool.find_first_book(owner, &job.create_filter(job.instruments.clone()))
-                {
-                    (job.instruments.start, steps.stage) = (book, Stage::SelectBook);
-                } else {
-                    let Job { requester, canceled_count, first_number, .. } = *job;
-                    let fix_request = job.fix_request.take();
-                    self.cancel_jobs.jobs.remove(&key);
-                    let is_member = matches!(requester, Requester::Member { .. });
-                    let mut jobs = self.cancel_jobs.jobs.values_mut().take_while(|_| is_member);
-                    if let Some(other) = jobs.find(|other| other.first_number == first_number) {
-                        other.canceled_count += canceled_count;
-                    } else {
-                        self.sessions.labels.request = fix_request.map(|request| *request);
-                        self.complete_request(requester, canceled_count, step);
-                    }
-                    is_finished = true;
-                }
+                let filter = job.create_filter(job.instruments.clone());
+                let Some(book) = pool.find_first_book(owner, &filter) else {
+                    return Ok(JobProgress::Complete);
+                };
+                (job.instruments.start, *stage) = (book, Stage::SelectBook);
             }
             Stage::SelectBook => {
-                if steps.selection.add_owner(pool, owner, &job.create_filter(book..book + 1)) {
-                    steps.stage = Stage::CancelOrders;
+                if selection.add_owner(pool, owner, &job.create_filter(book..book + 1)) {
+                    *stage = Stage::CancelOrders;
                 }
-            }
-            Stage::CancelOrders if steps.selection.get_next_book().is_none() => {
-                (job.instruments.start, steps.stage) = (book + 1, Stage::FindBook);
             }
             Stage::CancelOrders => {
-                let (reason, mut canceled_count) = (job.reason, job.canceled_count);
-                let previous_count = canceled_count;
-                let selection = &mut steps.selection;
-                let is_skipped =
-                    self.cancel_next_order(selection, (book, reason), &mut canceled_count, step)?;
-                let job = self.cancel_jobs.jobs.get_mut(&key).expect("a step's job exists");
-                job.canceled_count = canceled_count;
-                *remaining_count -= canceled_count - previous_count;
-                is_finished = *remaining_count == 0;
-                if is_skipped {
-                    // The next step would fail on the same order. The book is halted.
-                    (job.instruments.start, steps.stage) = (book + 1, Stage::FindBook);
-                    steps.selection = Selection::default();
+                // After a skip, the next step would fail on the same order. The book is halted.
+                if selection.get_next_book().is_none()
+                    || self.cancel_next_order(
+                        selection,
+                        (book, job.reason),
+                        &mut job.canceled_count,
+                        step,
+                    )?
+                {
+                    (job.instruments.start, *stage) = (book + 1, Stage::FindBook);
+                    *selection = Selection::default();
                 }
             }
         }
-        if is_finished {
-            steps.keys.pop();
-            (steps.remaining_count, steps.stage) = (None, Stage::FindBook);
-            steps.selection = Selection::default();
+        Ok(JobProgress::Worked(job.canceled_count - previous_count))
+    }
+
+    /// Cancels the first order of the job's first book, or else passes that book.
+    fn cancel_book_order(
+        &mut self,
+        JobStep { key, job, selection, .. }: &mut JobStep,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<JobProgress, ApplyError> {
+        let Some(book) = job.instruments.clone().next() else { return Ok(JobProgress::Complete) };
+        charge_reductions(1);
+        let order = step.read_book(book, |book| {
+            let order =
+                (book.get_order_count() > 0).then(|| book.iterate_live_orders().next())??;
+            selection.add_order(book, order.session, order.order_id);
+            Some((order.session, order.order_id))
+        })?;
+        if let Some(order) = order.filter(|_| !self.pending_skips.contains(&step.position)) {
+            self.announce_job_cancel(key.1, book, order, step);
         }
-        Ok(false)
+        if order.is_none()
+            || self.cancel_next_order(
+                selection,
+                (book, job.reason),
+                &mut job.canceled_count,
+                step,
+            )?
+        {
+            job.instruments.start += 1;
+        }
+        Ok(JobProgress::Worked(1))
+    }
+
+    /// Tells the sink which order a job cancels next, unless `job_number` is 0.
+    pub(crate) fn announce_job_cancel(
+        &self,
+        job_number: u64,
+        instrument: InstrumentIndex,
+        (session, order_id): (SessionId, OrderId),
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        if job_number > 0 {
+            let symbol = self.instruments[instrument as usize].symbol;
+            let event = ProtectionEvent::JobCancel { job_number, symbol, session, order_id };
+            step.sink.handle_protection(step.timestamp, event);
+        }
     }
 }

@@ -1,13 +1,15 @@
 //! The logged side of protection: limits, kill switches, mass cancels and order status.
 
 mod cancel_jobs;
+mod job_conflicts;
 pub(crate) mod limits;
 mod reference;
 mod status;
 mod sweep;
 mod trade_break;
 
-pub(super) use cancel_jobs::{CancelJobs, JobSteps};
+pub(super) use cancel_jobs::{CancelJobs, Job, JobKind, JobOwner, JobProgress, JobSteps};
+pub(super) use job_conflicts::Requesters;
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;
 pub(super) use sweep::{Requester, Sweep};
@@ -422,9 +424,9 @@ impl Ledger {
                             .update_controls(scope, |it| it.limits.set_limit(kind, value))
                     })?;
                 }
-                step.sink.handle_request(&applied);
-                let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
-                self.send_report(session, symbol, kind, step);
+                if !self.try_answer_after_scan(firm, requester, protection) {
+                    self.report_risk_state(&applied, scope, step);
+                }
             }
             ProtectionAction::KillSwitchStatus => {
                 step.sink.handle_request(&applied);
@@ -458,6 +460,18 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn report_risk_state(
+        &mut self,
+        applied: &AppliedRequest,
+        scope: RiskScope,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        step.sink.handle_request(applied);
+        let Request { request_id, symbol, .. } = applied.request;
+        let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
+        self.send_report(applied.session, symbol, kind, step);
     }
 
     fn select_sessions(&self, scope: RiskScope) -> Scope {
@@ -498,7 +512,7 @@ impl Ledger {
         self.sessions.send_report(session, step.timestamp, symbol, kind, step.sink);
     }
 
-    fn get_instrument_range(&self) -> Range<InstrumentIndex> {
+    pub(crate) fn get_instrument_range(&self) -> Range<InstrumentIndex> {
         0..self.instruments.len() as InstrumentIndex
     }
 }

@@ -29,7 +29,7 @@ impl Ledger {
             if is_live {
                 let firm = self.sessions.get_firm(session);
                 self.quotes.insert_session(firm, session);
-                self.quotes.insert_instrument(firm, session, instrument);
+                self.set_quote_bit((firm, session), (instrument, None), true);
             }
         }
         Ok(())

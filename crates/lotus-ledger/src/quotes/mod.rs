@@ -4,6 +4,7 @@
 //! have feed messages, but no reports unless the quote has traded. No quote trades on entry.
 
 mod adoption;
+mod instrument_bits;
 mod packing;
 mod protection;
 mod withdrawal;
@@ -129,9 +130,12 @@ impl QuoteSteps {
 impl Ledger {
     pub(crate) fn apply_mass_quote(
         &mut self,
-        QuoteCommand { request, entries }: &QuoteCommand,
+        command @ QuoteCommand { request, entries }: &QuoteCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        if self.has_cancel_jobs() && self.decline_if_emptying(command, step.sink) {
+            return Ok(());
+        }
         self.apply_request(request, step)?;
         // Only an admitted request has started its steps.
         let Some(Continuation::Quotes(steps)) = self.continuation.as_deref_mut() else {
@@ -366,7 +370,7 @@ impl Ledger {
         if result.is_ok() {
             if old.is_none() {
                 self.sessions.count_unreported_order(origin.session, true);
-                self.quotes.insert_instrument(origin.firm, origin.session, instrument);
+                self.set_quote_bit((origin.firm, origin.session), (instrument, Some(side)), true);
             }
             self.publish_quote_action(target, action, *old, step);
         }

@@ -1,10 +1,11 @@
 //! Who has quoted, and the fills that count towards each firm's limits.
 
+use super::instrument_bits::InstrumentBits;
 use crate::copy_on_write::Shared;
 use crate::{Books, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_types::{
     FirmId, Price, ProductKey, ProtectionAction, Quantity, QuoteLimits, ReportKind, RequestId,
-    SessionId, Symbol, Timestamp, charge_reductions,
+    SessionId, Side, Symbol, Timestamp, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,8 +24,8 @@ struct FillWindow {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Maker {
-    /// For each session that has sent a mass quote, one bit for each instrument where it may have a quote.
-    sessions: BTreeMap<SessionId, Shared<Vec<u64>>>,
+    /// Has each session that has sent a mass quote.
+    sessions: BTreeMap<SessionId, InstrumentBits>,
     /// The default key also has the limits of the products that have none.
     limits: BTreeMap<ProductKey, QuoteLimits>,
     windows: BTreeMap<ProductKey, Shared<FillWindow>>,
@@ -48,45 +49,8 @@ impl QuoteTable {
         self.0.entry(firm).or_default().sessions.entry(session).or_default();
     }
 
-    fn find_bits(&mut self, firm: FirmId, session: SessionId) -> Option<&mut Vec<u64>> {
-        Some(self.0.get_mut(&firm)?.sessions.get_mut(&session)?)
-    }
-
-    pub(super) fn insert_instrument(
-        &mut self,
-        firm: FirmId,
-        session: SessionId,
-        index: InstrumentIndex,
-    ) {
-        let bits = self.find_bits(firm, session).expect("the mass quote has inserted its session");
-        bits.resize(bits.len().max(index as usize / 64 + 1), 0);
-        bits[index as usize / 64] |= 1 << (index % 64);
-    }
-
-    pub(super) fn remove_instrument(
-        &mut self,
-        firm: FirmId,
-        session: SessionId,
-        index: InstrumentIndex,
-    ) {
-        if let Some(bits) = self.find_bits(firm, session) {
-            bits[index as usize / 64] &= !(1 << (index % 64));
-        }
-    }
-
-    /// Returns the first instrument from `start` on in which `session` may have a quote.
-    pub(super) fn find_instrument(
-        &self,
-        firm: FirmId,
-        session: SessionId,
-        start: InstrumentIndex,
-    ) -> Option<InstrumentIndex> {
-        let bits = self.0.get(&firm)?.sessions.get(&session)?;
-        let mut mask = u64::MAX << (start % 64);
-        (start / 64..).zip(bits.get(start as usize / 64..)?).find_map(|(index, word)| {
-            let word = word & std::mem::replace(&mut mask, u64::MAX);
-            (word != 0).then(|| index * 64 + word.trailing_zeros())
-        })
+    pub(super) fn find_bits(&self, firm: FirmId, session: SessionId) -> Option<&InstrumentBits> {
+        self.0.get(&firm)?.sessions.get(&session)
     }
 
     pub(super) fn list_sessions(&self, firm: FirmId) -> Vec<SessionId> {
@@ -96,10 +60,13 @@ impl QuoteTable {
     /// Returns the sessions that may have a quote in an instrument, by firm.
     pub(super) fn list_quoting_sessions(&self, index: InstrumentIndex) -> Vec<SessionId> {
         let sessions = self.0.values().flat_map(|maker| &maker.sessions);
-        let has_bit = |bits: &[u64]| {
-            bits.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
-        };
-        sessions.filter(|(_, bits)| has_bit(bits)).map(|(&session, _)| session).collect()
+        charge_reductions(self.estimate_search_cost());
+        sessions.filter(|(_, bits)| bits.contains_instrument(index)).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the reductions of [`list_quoting_sessions`](Self::list_quoting_sessions).
+    pub fn estimate_search_cost(&self) -> usize {
+        self.0.values().map(|maker| maker.sessions.len()).sum::<usize>() / 8
     }
 
     pub(super) fn has_trigger(&self, firm: FirmId) -> bool {
@@ -172,6 +139,23 @@ impl QuoteTable {
 }
 
 impl Ledger {
+    /// Records whether a session may have a quote on one side of an instrument, or on both.
+    pub(super) fn set_quote_bit(
+        &mut self,
+        (firm, session): (FirmId, SessionId),
+        (index, side): (InstrumentIndex, Option<Side>),
+        is_set: bool,
+    ) {
+        // Before rules version 5, both sides share one bit.
+        let has_sides = self.rules_version >= 5;
+        if (has_sides || is_set || side.is_none())
+            && let Some(bits) =
+                self.quotes.0.get_mut(&firm).and_then(|it| it.sessions.get_mut(&session))
+        {
+            bits.set_bit(index, side.filter(|_| has_sides), is_set);
+        }
+    }
+
     /// Sets the limits of `firm` in the product of `symbol`, or resets its trigger there.
     pub(crate) fn change_quote_protection(
         &mut self,

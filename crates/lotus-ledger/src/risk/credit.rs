@@ -311,7 +311,10 @@ impl Ledger {
                 emit_event(CreditEvent::InitialShare(share), step);
             }
             CreditCommand::Give { scope, peer, max_given_share } => {
-                let unused_share = self.find_unused_share(scope).unwrap_or(0);
+                let unused_share = self
+                    .find_unused_share(scope)
+                    .filter(|_| !self.is_scanning(scope.firm))
+                    .unwrap_or(0);
                 let credit = &mut self.risk_controls.credit;
                 let mut account = credit.get_peer_account(scope, peer);
                 let amount = (max_given_share.saturating_sub(account.transfers.given_share))

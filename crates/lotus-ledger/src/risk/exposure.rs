@@ -5,11 +5,11 @@
 //! other firms are summed too, for a first limit later in the day.
 
 use super::{CreditTable, RiskControls};
-use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use crate::Ledger;
 use lotus_book::BookRef;
 use lotus_types::{
-    Action, FirmId, OrderId, Origin, Price, Quantity, ReportKind, RequestId, RiskGroupId,
-    RiskScope, SessionId, Side, Symbol, TradingPhase, charge_reductions,
+    Action, FirmId, OrderId, Origin, Price, Quantity, ReportKind, RequestId, RiskScope, SessionId,
+    Side, Symbol, TradingPhase, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub(super) struct TrackedOrder {
     pub scope: RiskScope,
     /// See [`ValuedOrder::price`].
     pub price: Price,
-    open_quantity: Quantity,
+    pub open_quantity: Quantity,
 }
 
 /// A new order or a replace, before it reaches its book.
@@ -118,7 +118,7 @@ impl CreditTable {
     }
 
     /// `is_new` is true if a member's request has just entered or replaced it.
-    fn insert_order(&mut self, key: OrderKey, order: TrackedOrder, is_new: bool) {
+    pub(super) fn insert_order(&mut self, key: OrderKey, order: TrackedOrder, is_new: bool) {
         for scope in order.scope.iterate_enclosing() {
             let account = self.accounts.entry(scope).or_default();
             account.open_value += compute_value(order.price, order.open_quantity);
@@ -127,7 +127,7 @@ impl CreditTable {
         self.orders.insert(key, order);
     }
 
-    fn remove_order(&mut self, key: OrderKey) -> Option<TrackedOrder> {
+    pub(super) fn remove_order(&mut self, key: OrderKey) -> Option<TrackedOrder> {
         let order = self.orders.remove(&key)?;
         for scope in order.scope.iterate_enclosing() {
             self.accounts.entry(scope).or_default().open_value -=
@@ -218,76 +218,5 @@ impl Ledger {
                 }
             });
         }
-    }
-
-    /// Starts to track the firms that have got a credit limit. `changed_scope` is the one whose limits
-    /// have changed, or `None` for any. Their live orders count at their limit prices.
-    #[cold]
-    pub(crate) fn start_tracking(
-        &mut self,
-        changed_scope: Option<RiskScope>,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let (credit, risk) = (&self.risk_controls.credit, &self.protection.risk);
-        if self.rules_version < 4 || credit.tracks_all_firms {
-            return Ok(());
-        }
-        let tracks_all_firms = risk.default_limits.max_traded_notional != 0;
-        let scopes = match changed_scope {
-            Some(scope) => vec![scope],
-            None => risk.get_firms().keys().copied().map(RiskScope::from_firm).collect(),
-        };
-        let new_firms =
-            std::collections::BTreeSet::from_iter(scopes.into_iter().filter_map(|scope| {
-                (self.find_credit_limit(scope).is_some() && !credit.is_tracked(scope.firm))
-                    .then_some(scope.firm)
-            }));
-        if new_firms.is_empty() && !tracks_all_firms {
-            return Ok(());
-        }
-        let has_orders = |&firm: &FirmId| {
-            let mut sessions = self.sessions.firms.get_sessions(firm).iter();
-            sessions.any(|&id| self.sessions.get(id).is_some_and(|it| it.open_order_count > 0))
-        };
-        let needs_scan = tracks_all_firms || new_firms.iter().any(has_orders);
-        let (controls, sessions) = (&mut *self.risk_controls, &self.sessions);
-        for index in (0..self.instruments.len() as InstrumentIndex).take_while(|_| needs_scan) {
-            let symbol = self.instruments[index as usize].symbol;
-            step.read_book(index, |book| {
-                for order in book.iterate_live_orders() {
-                    let firm = sessions.get_firm(order.session);
-                    if new_firms.contains(&firm)
-                        || tracks_all_firms && !controls.credit.is_tracked(firm)
-                    {
-                        let scope = controls.get_scope(order.session, firm);
-                        let (price, open_quantity) =
-                            (order.price.max(order.options.terms.stop_price), order.open_quantity);
-                        let key = (order.session, order.order_id, symbol);
-                        controls.credit.insert_order(
-                            key,
-                            TrackedOrder { scope, price, open_quantity },
-                            false,
-                        );
-                    }
-                }
-            })?;
-        }
-        // Earlier rules have counted the trades of the day of an upgrade.
-        for (firm, value) in self.protection.risk.take_traded_notionals() {
-            let scope = RiskScope { firm, risk_group: RiskGroupId::NONE };
-            controls.credit.accounts.entry(scope).or_default().traded_value += value;
-        }
-        let CreditTable { untracked_trades, accounts, .. } = &mut controls.credit;
-        charge_reductions(untracked_trades.len() / 4);
-        let is_new =
-            |scope: &RiskScope, _: &mut u128| tracks_all_firms || new_firms.contains(&scope.firm);
-        for (scope, value) in untracked_trades.extract_if(.., is_new) {
-            for scope in scope.iterate_enclosing() {
-                accounts.entry(scope).or_default().traded_value += value;
-            }
-        }
-        controls.credit.tracked_firms.extend(new_firms);
-        (controls.credit.tracks_all_firms, controls.is_active) = (tracks_all_firms, true);
-        Ok(())
     }
 }

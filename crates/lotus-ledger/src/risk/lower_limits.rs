@@ -12,6 +12,9 @@ use lotus_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// While more firms have an incomplete exposure, a check of the default limit gets no answer.
+const MAX_SCANNED_FIRM_COUNT: usize = 256;
+
 /// The question whether a peer keeps a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LimitCheck {
@@ -102,7 +105,8 @@ impl Ledger {
                 self.set_previous_limit(scope, highest_limit.filter(|&it| it > limit), step);
             }
         }
-        self.start_tracking(scope, step)
+        self.start_tracking(scope);
+        Ok(())
     }
 
     pub(super) fn set_previous_limit(
@@ -133,7 +137,7 @@ impl Ledger {
         })
     }
 
-    /// Returns the scopes of a peer's `check` that have a deficit, or `None` if this partition has a
+    /// Returns the scopes of a peer's `check` that have a deficit or an incomplete exposure, or `None` if this partition has a
     /// higher limit or does not know its shares.
     pub fn list_deficits(&self, check: LimitCheck) -> Option<Vec<RiskScope>> {
         let credit = self.get_credit();
@@ -143,7 +147,16 @@ impl Ledger {
         let mut scopes =
             check.scope.map_or_else(|| credit.accounts.keys().copied().collect(), |it| vec![it]);
         charge_reductions(2 * scopes.len());
-        scopes.retain(|&scope| self.has_deficit(scope));
+        scopes.retain(|&scope| self.has_deficit(scope) || self.is_scanning(scope.firm));
+        if check.scope.is_none() {
+            let firms =
+                Vec::from_iter(self.iterate_scanned_firms().take(MAX_SCANNED_FIRM_COUNT + 1));
+            if firms.len() > MAX_SCANNED_FIRM_COUNT {
+                return None;
+            }
+            let firm_scopes = firms.into_iter().map(RiskScope::from_firm);
+            scopes.extend(firm_scopes.filter(|&scope| credit.find_account(scope).is_none()));
+        }
         Some(scopes)
     }
 

@@ -9,12 +9,14 @@ mod lower_limits;
 mod permissions;
 mod revaluation;
 mod synchronization;
+mod tracking;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
 pub use lower_limits::LimitCheck;
 pub use permissions::PermissionTable;
 pub(crate) use revaluation::AuctionRevaluation;
 pub(crate) use synchronization::UncoveredOrders;
+pub(crate) use tracking::ExposureScan;
 
 use crate::copy_on_write::Shared;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};

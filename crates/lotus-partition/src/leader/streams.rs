@@ -216,7 +216,7 @@ impl Streams {
         &mut self,
         gateway: GatewayId,
         nonce: u64,
-        state: GatewayState,
+        (state, has_pending_outcome): (GatewayState, bool),
         reports: &Ring<RoutedReport>,
     ) {
         let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
@@ -259,7 +259,10 @@ impl Streams {
             }
             is_complete
         };
-        let is_complete = received.generation == position.generation && resend_missed_reports();
+        // On an incomplete stream, a request counts as void only after another attach.
+        let is_complete = received.generation == position.generation
+            && !has_pending_outcome
+            && resend_missed_reports();
         let generations = self.generations.clone();
         self.send(gateway, &Downstream::Opened { position, is_complete, generations });
     }

@@ -30,7 +30,9 @@ impl Partition {
             // A transition that was due before the request must not follow it in the log, and the
             // state from which its commands derive must reflect the earlier requests.
             let must_wait = can_wait
-                && (status == ScheduleStatus::Pending || ledger.applied_index < request_index);
+                && (status == ScheduleStatus::Pending || ledger.applied_index < request_index)
+                // The release would complete an unfinished halt in one command.
+                || matches!(request, MarketRequest::ResumeAll { .. }) && ledger.is_in_venue_pass();
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
                 // The status must not show a halt of the venue that is half applied.
                 result = Ok(!ledger.is_in_venue_pass());
