@@ -97,7 +97,7 @@ impl Ledger {
     }
 
     /// Returns whether the exposure of `firm` still lacks live orders.
-    pub(super) fn is_scanning(&self, firm: FirmId) -> bool {
+    pub fn is_scanning(&self, firm: FirmId) -> bool {
         self.cancel_jobs.jobs.contains_key(&(JobOwner::Firm(firm), 0))
     }
 

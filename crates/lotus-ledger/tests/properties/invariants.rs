@@ -198,7 +198,9 @@ fn check_order_counts(Replay { ledger, books }: &Replay) -> Result<(), Failure> 
     for (scope, account) in ledger.get_credit().iterate_accounts(None) {
         let is_valid = match minimum_values.get(&scope) {
             Some(&minimum) => {
-                account.open_value >= minimum || ledger.find_credit_limit(scope).is_none()
+                account.open_value >= minimum
+                    || ledger.find_credit_limit(scope).is_none()
+                    || ledger.is_scanning(scope.firm)
             }
             None => account.open_value == 0,
         };
