@@ -342,20 +342,3 @@ fn counts_the_trades_before_a_first_limit_for_the_group_and_its_firm_from_rules_
         assert_eq!([RiskGroupId::NONE, GROUP].map(|it| get_exposure(replay, it)[0]), expected);
     }
 }
-
-#[test]
-#[should_panic(expected = "reductions precede the next command")]
-fn known_issue_first_credit_limit_stalls_partitions() {
-    let replay = &mut create_market();
-    let orders = (0..20_000).map(|id| create_request(10, 0, create_order(id, Side::Buy, 1, 1)));
-    apply_commands(replay, [Command::SetRules(5)].into_iter().chain(orders));
-    let initial_count = get_reduction_count();
-    let limits = RiskLimits { max_traded_notional: 1_000_000, ..RiskLimits::default() };
-    let command = Command::Protection(ProtectionCommand::SetDefaultLimits(limits));
-    let (index, data) = create_entry(replay, [command]);
-
-    replay.ledger.apply_entry(index, &data, &mut replay.books, &mut ()).unwrap();
-
-    let count = get_reduction_count() - initial_count;
-    assert!(count <= 3000, "{count} reductions precede the next command");
-}

@@ -7,20 +7,7 @@ const INSTRUMENT_COUNT: u32 = 4000;
 
 /// Session `session` bids `quantity` in each of `instruments`.
 fn create_mass_quote(session: u32, instruments: std::ops::Range<u32>, quantity: u64) -> Command {
-    let entries = Box::from_iter(instruments.map(|index| QuoteEntry {
-        symbol: format!("S{index}").parse().unwrap(),
-        bid_price: Price(99),
-        bid_quantity: Quantity(quantity),
-        offer_price: Price(0),
-        offer_quantity: Quantity(0),
-    }));
-    let action = Action::create_mass_quote(&entries);
-    let Command::Request(request) =
-        create_request(session, create_wildcard_index(PartitionId(0)), action)
-    else {
-        unreachable!()
-    };
-    Command::MassQuote(Box::new(QuoteCommand { request, entries }))
+    super::venue::create_mass_quote(session, instruments, [(99, quantity), (0, 0)])
 }
 
 #[test]
