@@ -59,7 +59,7 @@ pub use fill_check::MarketPurchase;
 pub use matching::MATCH_STEP_LENGTH;
 pub use order::RestingOrder;
 pub use owners::Owner;
-pub use pool::{BookIndex, OrderPool};
+pub use pool::{BookIndex, OrderPool, VISITS_PER_STEP};
 pub use prefetch::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 pub use removal::ExpiryCursor;
 pub use selection::{OrderFilter, OwnerCursor, SelectedOrder, Selection};

@@ -13,7 +13,7 @@ use lotus_types::{
 use std::collections::BTreeMap;
 
 /// The most orders, levels or groups that one step of a pausable operation visits.
-pub(crate) const VISITS_PER_STEP: usize = 64;
+pub const VISITS_PER_STEP: usize = 64;
 
 /// The position of a book among those of its pool, in order of creation.
 pub type BookIndex = u32;

@@ -127,10 +127,14 @@ impl Selection {
         self.key_ranges.is_empty()
     }
 
-    /// Takes one step in adding every order of `book`. It must be repeated until it returns true.
-    pub fn add_book(&mut self, book: BookRef<'_>) -> bool {
+    /// Takes one step in adding the selected orders of `book`. It must be repeated until it returns true.
+    pub fn add_book(
+        &mut self,
+        book: BookRef<'_>,
+        is_selected: impl Fn(&RestingOrder) -> bool,
+    ) -> bool {
         let mut orders = book.iterate_live_orders_from(self.next_order).fuse();
-        for order in orders.by_ref().take(VISITS_PER_STEP) {
+        for order in orders.by_ref().take(VISITS_PER_STEP).filter(is_selected) {
             charge_reductions(3);
             self.add_order(book, order.session, order.order_id);
         }

@@ -142,8 +142,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let keys = first_key.unwrap_or((book, *WaitingClass::ALL.start(), Sequence(0)))
             ..=(book, *WaitingClass::ALL.end(), Sequence(u64::MAX));
         let slots = self.store.pool.waiting.by_reference.range(keys);
-        (resting_orders.into_iter().flatten())
-            .chain(slots.map(|(_, &slot)| self.store.get_order(slot)))
+        (resting_orders.into_iter().flatten()).chain(
+            slots.inspect(|_| charge_reductions(1)).map(|(_, &slot)| self.store.get_order(slot)),
+        )
     }
 }
 

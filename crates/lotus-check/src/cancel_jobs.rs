@@ -71,6 +71,8 @@ pub(crate) struct CancelJobModel {
     /// By number.
     jobs: BTreeMap<u64, Job>,
     started_count: u64,
+    /// Replaces `max_atomic_cancel_count` for the next mass cancel.
+    pub next_limit: Option<u32>,
 }
 
 impl CancelJobModel {
@@ -144,7 +146,9 @@ impl JournalModel {
             orders.sort_by_key(|order| order.reference);
             keys.extend(orders.iter().map(|order| (symbol, order.session, order.order_id)));
         }
-        let max_count = self.work_limits.max_atomic_cancel_count as usize;
+        let max_count =
+            self.cancel_jobs.next_limit.take().unwrap_or(self.work_limits.max_atomic_cancel_count)
+                as usize;
         let mut owned_counts = BTreeMap::<_, usize>::new();
         if (1..book_order_count).contains(&max_count)
             && !matches!(owners, Owners::Any | Owners::OneOrder)

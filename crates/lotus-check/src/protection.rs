@@ -366,6 +366,7 @@ impl JournalModel {
                 self.check_quote_trigger(timestamp, (firm, symbol), violations)
             }
             ProtectionEvent::WorkLimits(limits) => self.work_limits = limits,
+            ProtectionEvent::AtomicCancelLimit(count) => self.cancel_jobs.next_limit = Some(count),
             ProtectionEvent::CancelStep { job_number, max_count } => {
                 self.check_cancel_step(timestamp, (job_number, max_count), violations)
             }

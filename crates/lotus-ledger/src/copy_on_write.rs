@@ -15,7 +15,7 @@ const CHUNK_LENGTH: usize = 256;
 /// A value that is copied as a whole. Unlike the standard `Arc`, this one checks its uniqueness
 /// without an atomic write.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Shared<T>(Arc<T>);
+pub struct Shared<T>(Arc<T>);
 
 impl<T> From<T> for Shared<T> {
     fn from(value: T) -> Self {

@@ -26,6 +26,11 @@ const BUSY_NANOSECONDS_PER_EVENT: u64 = 2_000;
 /// The busy time above which a firm's orders are declined, so that its matches leave gaps.
 const MAX_BUSY_NANOSECONDS: u64 = 2_000_000;
 
+/// What an order adds to its firm's cancel time, if a mass cancel removes it at once.
+const CANCEL_NANOSECONDS_PER_ORDER: u64 = 1_000;
+/// The `max_atomic_cancel_count` of a firm that has used that. It covers the quotes of one instrument.
+const REDUCED_ATOMIC_CANCEL_COUNT: u32 = 4;
+
 /// A token bucket for each firm that was ever charged.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EventAccounts {
@@ -41,6 +46,10 @@ pub(crate) struct EventAccounts {
     /// The `time` at which the busy time of each firm ends.
     #[serde(deserialize_with = "crate::versioned::AddedIn::<4>::deserialize")]
     busy_ends: BTreeMap<FirmId, u64>,
+    /// The `time` at which the cancel time of each firm ends.
+    #[serde(deserialize_with = "crate::versioned::AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "crate::versioned::AddedIn::<5>::is_absent")]
+    cancel_ends: BTreeMap<FirmId, u64>,
 }
 
 impl EventAccounts {
@@ -108,6 +117,27 @@ impl Ledger {
         let end = busy_ends.entry(self.sessions.get_firm(session)).or_default();
         *end = (*end).max(*time).saturating_add(count as u64 * BUSY_NANOSECONDS_PER_EVENT);
         *debt_end = (*debt_end).max(end.saturating_sub(MAX_BUSY_NANOSECONDS));
+    }
+
+    /// Records that a mass cancel of `session` has done `work_count` units of work in its own command.
+    pub(crate) fn charge_atomic_cancel(&mut self, session: SessionId, work_count: u64) {
+        if self.rules_version >= 5 && work_count > REDUCED_ATOMIC_CANCEL_COUNT.into() {
+            let EventAccounts { time, cancel_ends, .. } = &mut self.event_accounts;
+            let end = cancel_ends.entry(self.sessions.get_firm(session)).or_default();
+            *end = (*end).max(*time).saturating_add(work_count * CANCEL_NANOSECONDS_PER_ORDER);
+        }
+    }
+
+    /// Returns the `max_atomic_cancel_count` for a mass cancel of `firm`. Those that follow each other
+    /// in the log share it, because no debt may stop a cancel.
+    pub(crate) fn get_atomic_cancel_count(&self, firm: FirmId) -> u32 {
+        let EventAccounts { time, ref cancel_ends, .. } = self.event_accounts;
+        let max_count = self.work_limits.max_atomic_cancel_count;
+        let used_time = cancel_ends.get(&firm).map_or(0, |end| end.saturating_sub(time));
+        match used_time >= u64::from(max_count) * CANCEL_NANOSECONDS_PER_ORDER {
+            true => max_count.min(REDUCED_ATOMIC_CANCEL_COUNT),
+            false => max_count,
+        }
     }
 
     /// Charges the firm of `session` for a fill-or-kill check in a queue of `order_count` orders.

@@ -192,7 +192,7 @@ pub struct Ledger {
     /// Whether a resting order may have been entered for a firm that its session has left.
     #[serde(skip)]
     has_moved_sessions: bool,
-    instruments: Vec<Instrument>,
+    instruments: Shared<Vec<Instrument>>,
     #[serde(skip)]
     instrument_indexes: Shared<SymbolTable>,
     /// The entries without effective requests, of the generations whose numbers have started.

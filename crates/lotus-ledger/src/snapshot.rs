@@ -34,9 +34,7 @@ impl Ledger {
         self.sessions.idle_sessions.share_slots();
         self.sessions.initial_positions.share_slots();
         self.sessions.id_history.last_entries.share_slots();
-        let (instruments, days) = (&self.instruments[..], &self.trading_day.instruments[..]);
         lotus_types::charge_reductions(100);
-        lotus_types::charge_bytes(size_of_val(instruments) + size_of_val(days));
         Box::new(self.clone())
     }
 

@@ -7,6 +7,7 @@
 
 use super::InstrumentIndex;
 use crate::PhaseCounts;
+use crate::copy_on_write::Shared;
 use crate::versioned::AddedIn;
 use lotus_book::{ExpiryCursor, format1};
 use lotus_types::{
@@ -32,7 +33,7 @@ pub struct TradingDay {
     /// The day number and log index of every cut of the journal within a day, oldest first.
     pub journal_cuts: Vec<(u32, u64)>,
     /// By [`InstrumentIndex`].
-    pub instruments: Vec<InstrumentDay>,
+    pub instruments: Shared<Vec<InstrumentDay>>,
     /// The schedule's progress, apart from `last_scheduled_time`.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     pub schedule: ScheduleState,
@@ -68,7 +69,7 @@ impl Default for TradingDay {
             ending: None,
             boundaries: Vec::new(),
             journal_cuts: Vec::new(),
-            instruments: Vec::new(),
+            instruments: Shared::default(),
             schedule: ScheduleState::default(),
             uncounted_cuts: Vec::new(),
             opening_date: Default::default(),

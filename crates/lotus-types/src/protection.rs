@@ -275,6 +275,9 @@ pub enum ProtectionEvent {
     Credit(crate::CreditEvent),
     /// The limits of one command's work changed.
     WorkLimits(WorkLimits),
+    /// The next request is a mass cancel with this lower `max_atomic_cancel_count`, because its firm's
+    /// last ones have used the whole.
+    AtomicCancelLimit(u32),
     /// A large mass cancel continues. It is complete if it finds fewer than `max_count` orders.
     CancelStep {
         /// Counts the partition's large mass cancels from 1. Each session of a batch has its own.

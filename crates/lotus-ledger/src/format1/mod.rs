@@ -54,7 +54,7 @@ impl From<Ledger> for crate::Ledger {
             checkpoints: old.checkpoints.into(),
             protection: old.protection.into(),
             trading_day: old.trading_day.into(),
-            instruments: old.instruments,
+            instruments: old.instruments.into(),
             skipped: old.skipped,
             ..Self::default()
         }

@@ -26,7 +26,7 @@ impl From<TradingDay> for trading_day::TradingDay {
             last_scheduled_time: old.last_scheduled_time,
             ending: old.ending.map(Into::into),
             boundaries: convert_items(old.boundaries),
-            instruments: convert_items(old.instruments),
+            instruments: convert_items::<_, Vec<_>>(old.instruments).into(),
             ..Self::default()
         }
     }

@@ -269,7 +269,12 @@ impl Ledger {
         requester: Requester,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        let max_count = self.work_limits.max_atomic_cancel_count as usize;
+        let max_count = match requester {
+            Requester::Member { session, switch_scope: None, .. } => {
+                self.get_atomic_cancel_count(self.sessions.get_firm(session))
+            }
+            _ => self.work_limits.max_atomic_cancel_count,
+        } as usize;
         let sessions = match filter.scope {
             _ if max_count == 0 || filter.instruments.is_empty() => return Ok(false),
             Scope::AllSessions if self.rules_version >= 5 => None,
@@ -403,7 +408,13 @@ impl Ledger {
                 return Ok(false);
             }
         }
-        let mut job = steps.current.take().expect("it has just worked").job;
+        let JobStep { mut job, remaining_count, .. } =
+            steps.current.take().expect("it has just worked");
+        if let (true, JobKind::Quotes(_), Requester::Member { session, .. }) =
+            (steps.is_start, &job.kind, job.requester)
+        {
+            self.charge_atomic_cancel(session, steps.max_count - remaining_count);
+        }
         if matches!(progress, JobProgress::Complete) {
             self.finish_job((key, job), steps.is_start, step);
             return Ok(false);

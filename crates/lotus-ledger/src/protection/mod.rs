@@ -442,6 +442,15 @@ impl Ledger {
                 );
             }
             ProtectionAction::MassCancel { scope, side } => {
+                let max_count = self.get_atomic_cancel_count(firm);
+                if max_count != self.work_limits.max_atomic_cancel_count
+                    && scope != CancelScope::Quotes
+                {
+                    step.sink.handle_protection(
+                        step.timestamp,
+                        ProtectionEvent::AtomicCancelLimit(max_count),
+                    );
+                }
                 step.sink.handle_request(&applied);
                 let scope = match scope {
                     CancelScope::Session => Scope::Sessions(vec![session]),

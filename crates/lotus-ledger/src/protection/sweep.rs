@@ -11,9 +11,9 @@
 
 use crate::event_allowance::FREE_EVENT_COUNT;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::{BookCommand, Owner, Selection};
+use lotus_book::{BookCommand, Owner, RestingOrder, Selection};
 use lotus_types::{
-    CancelReason, FirmId, OrderId, ReportKind, RequestId, SessionId, Side, Symbol,
+    CancelReason, FirmId, OrderId, ReportKind, RequestId, SessionId, Side, Symbol, TimeInForce,
     charge_reductions,
 };
 use std::ops::Range;
@@ -25,6 +25,22 @@ pub(super) enum Scope {
     Firm(FirmId),
     Sessions(Vec<SessionId>),
     Order(SessionId, OrderId),
+}
+
+impl Scope {
+    fn contains_order(&self, order: &RestingOrder) -> bool {
+        match *self {
+            Self::AllSessions => true,
+            Self::Firm(firm) => order.firm == firm,
+            Self::Sessions(ref sessions) => {
+                charge_reductions(sessions.len() / 256);
+                sessions.contains(&order.session)
+            }
+            Self::Order(session, order_id) => {
+                (order.session, order.order_id) == (session, order_id)
+            }
+        }
+    }
 }
 
 /// Selects the orders of a sweep.
@@ -53,6 +69,10 @@ pub(crate) enum Requester {
 
 #[derive(Clone, Copy)]
 enum Stage {
+    /// Indexes the orders of the owner with this index, for at most this many further steps.
+    GroupOwner(usize, usize),
+    /// Selects the owners' orders from those of the only book, because indexing them takes longer.
+    SearchBook,
     /// Selects the orders of the owner with this index.
     SelectOwner(usize),
     /// Checks whether the owner with this index has an order left.
@@ -86,10 +106,19 @@ impl Ledger {
         if self.try_start_jobs(&filter, requester, step)? {
             return Ok(());
         }
+        // Both ways to select must take the same positions, because the index is a cache.
+        let may_search = self.rules_version >= 5
+            && filter.instruments.len() == 1
+            && matches!(&filter.scope, Scope::Firm(_) | Scope::Sessions(_));
+        let mut stage = Stage::SelectOwner(0);
+        if may_search && !self.has_moved_sessions {
+            let count = step.read_book(filter.instruments.start, |book| book.get_order_count())?;
+            stage = Stage::GroupOwner(0, 2 + count / lotus_book::VISITS_PER_STEP);
+        }
         self.set_continuation(Continuation::Sweep(Sweep {
-            stage: Stage::SelectOwner(0),
+            stage,
             selection: Selection::default(),
-            covers_all_books: matches!(filter.scope, Scope::AllSessions),
+            covers_all_books: may_search || matches!(filter.scope, Scope::AllSessions),
             canceled_count: 0,
             filter,
             requester,
@@ -121,6 +150,26 @@ impl Ledger {
         let OrderFilter { ref scope, ref mut instruments, side, reason } = sweep.filter;
         let pool = step.books.get_pool();
         sweep.stage = match sweep.stage {
+            Stage::GroupOwner(index, step_count) => match self.get_owner(scope, index) {
+                None => Stage::SelectOwner(0),
+                Some(owner) if pool.group_orders(owner) => Stage::GroupOwner(index + 1, step_count),
+                Some(_) if step_count == 0 => Stage::SearchBook,
+                Some(_) => Stage::GroupOwner(index, step_count - 1),
+            },
+            Stage::SearchBook => {
+                let is_selected = |order: &RestingOrder| {
+                    side.unwrap_or(order.side) == order.side
+                        && (reason != CancelReason::Disconnected
+                            || order.time_in_force == TimeInForce::Day)
+                        && scope.contains_order(order)
+                };
+                match step.read_book(instruments.start, |book| {
+                    sweep.selection.add_book(book, is_selected)
+                })? {
+                    true => Stage::FindBook,
+                    false => Stage::SearchBook,
+                }
+            }
             Stage::SelectOwner(index) => {
                 self.get_owner(scope, index).map_or(Stage::FindBook, |owner| {
                     let (books, is_day_only) =
@@ -146,7 +195,9 @@ impl Ledger {
                     })?;
                 }
                 let is_selected = !matches!(scope, Scope::AllSessions)
-                    || step.read_book(instruments.start, |book| sweep.selection.add_book(book))?;
+                    || step.read_book(instruments.start, |book| {
+                        sweep.selection.add_book(book, |_| true)
+                    })?;
                 step.position.offset += u32::from(is_selected);
                 if is_selected { Stage::CancelOrders } else { Stage::SelectBook }
             }
@@ -171,6 +222,9 @@ impl Ledger {
                 Stage::SkipOrders
             }
             Stage::Complete => {
+                if let Requester::Member { session, .. } = sweep.requester {
+                    self.charge_atomic_cancel(session, sweep.canceled_count);
+                }
                 self.complete_request(sweep.requester, sweep.canceled_count, step);
                 return Ok(true);
             }

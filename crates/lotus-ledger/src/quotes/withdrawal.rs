@@ -67,7 +67,7 @@ impl Ledger {
             Withdrawal { trigger: None, firm, sessions, session_index: 0, next_instrument };
         let mut job = Job::new(JobKind::Quotes(withdrawal), instruments, requester);
         (job.side, job.reason) = (side, CancelReason::MassCancel);
-        self.start_withdrawal(JobOwner::Session(session), job);
+        self.start_withdrawal(JobOwner::Session(session), job, self.get_atomic_cancel_count(firm));
     }
 
     /// Must follow each command and each completed continuation, so that no later order reaches the
@@ -93,11 +93,11 @@ impl Ledger {
         let mut job =
             Job::new(JobKind::Quotes(withdrawal), 0..InstrumentIndex::MAX, Requester::Venue);
         job.reason = CancelReason::QuoteProtection;
-        self.start_withdrawal(JobOwner::Firm(firm), job);
+        self.start_withdrawal(JobOwner::Firm(firm), job, self.work_limits.max_atomic_cancel_count);
     }
 
-    fn start_withdrawal(&mut self, owner: JobOwner, job: Job) {
-        let max_count = self.limit_first_step(self.work_limits.max_atomic_cancel_count);
+    fn start_withdrawal(&mut self, owner: JobOwner, job: Job, max_atomic_count: u32) {
+        let max_count = self.limit_first_step(max_atomic_count);
         let number = if max_count == u64::MAX { 0 } else { self.cancel_jobs.allocate_number() };
         self.start_jobs([((owner, number), job)], max_count);
     }

@@ -26,7 +26,8 @@ impl Invariants {
         check_removals(replay)?;
         output.feed_messages.iter().try_for_each(|message| self.apply_message(message))?;
         let mut displayed_count = 0;
-        for (book, day) in replay.books.iterate_books().zip(&replay.ledger.trading_day.instruments)
+        for (book, day) in
+            replay.books.iterate_books().zip(replay.ledger.trading_day.instruments.iter())
         {
             check_condition(book.get_phase() == day.phase, "phase differs", || {
                 format!("{book:?}")
