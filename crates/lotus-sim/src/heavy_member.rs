@@ -258,8 +258,8 @@ mod tests {
         result.violations
     }
 
-    #[test]
-    fn answers_another_firms_cancel_during_a_large_mass_cancel() {
+    /// `create_fault` gets the partition's leader. Its fault follows the start of the mass cancel.
+    fn check_cancel_during_mass_cancel(create_fault: fn(usize) -> Option<Fault>) {
         let create_plan = |plan: &mut Plan| {
             plan.enable_heavy_member(HeavyCommand::MassCancel, &mut Random::new(0));
             let limits = &mut plan.market.work_limits;
@@ -274,8 +274,11 @@ mod tests {
             simulation.wait_for_outcomes(other)?;
             let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
             simulation.send_heavy_requests(OWNER, [Action::Protection(action)]);
+            simulation.run_for(20 * MILLISECOND)?;
+            let leader = simulation.find_leader(simulation.plan.get_partition(HEAVY_SYMBOL));
+            create_fault(leader.unwrap()).inspect(|fault| simulation.start_fault(fault));
             // Any other request would have caused a fence by then.
-            simulation.run_for(700 * MILLISECOND)?;
+            simulation.run_for(680 * MILLISECOND)?;
 
             let cancel = Action::Cancel { order_id: offer.get_order_id(), side: Side::Sell };
             simulation.send_heavy_requests(other, [cancel]);
@@ -289,6 +292,25 @@ mod tests {
             simulation.check_history()
         });
         assert_eq!(result.violations, Vec::<String>::new());
+    }
+
+    #[test]
+    fn answers_another_firms_cancel_during_a_large_mass_cancel() {
+        check_cancel_during_mass_cancel(|_| None);
+    }
+
+    #[test]
+    fn continues_a_mass_cancel_in_steps_after_its_requester_has_reconnected() {
+        check_cancel_during_mass_cancel(|_| {
+            Some(Fault::Reconnect { member: OWNER, is_graceful: false })
+        });
+    }
+
+    #[test]
+    fn continues_a_mass_cancel_in_steps_after_a_fence() {
+        check_cancel_during_mass_cancel(|node| {
+            Some(Fault::CrashProcess { node, name: "instrument-HEAVY".to_owned() })
+        });
     }
 
     /// Plants a loop over the whole book, without a yield, in the process that reads the calendar.
