@@ -192,7 +192,7 @@ impl Gateway {
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),
             active_sessions: RefCell::default(),
-            credits: (0..partition_count).map(|_| PartitionCredits::new(&options)).collect(),
+            credits: PartitionCredits::create_all(&options, partition_count),
             firm_windows: RefCell::default(),
             firm_locks: RefCell::default(),
             announcements: Rc::default(),

@@ -174,7 +174,7 @@ mod tests {
 
     #[test]
     fn removes_answered_requests_from_the_middle_in_batches_and_from_the_front_at_once() {
-        let credits = [PartitionCredits::new(&Default::default())];
+        let credits = PartitionCredits::create_all(&Default::default(), 1);
         let (windows, mut queue) = (
             FirmWindows::new(Default::default(), &credits, 4096, &Default::default()),
             RequestQueue::default(),

@@ -86,7 +86,7 @@ impl Member {
         };
         if now >= deadline {
             if now >= order_deadline {
-                self.windows.record_expiry(partition, now);
+                self.windows.record_expiry(partition, arrival_time, now);
             }
             return self.decline(request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
         }

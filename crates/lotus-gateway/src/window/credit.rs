@@ -1,16 +1,13 @@
-//! How many requests of one kind a gateway may have unanswered in one partition, for all firms
-//! together (`journal/admission-credit.md`).
+//! How many requests of one kind a gateway may have unanswered, for all firms together
+//! (`journal/admission-credit.md`).
 //!
 //! Beyond the capacity of any stage on the path, more requests in flight only add latency. So the
-//! credit is unlimited until responses have been slow for a while, which a single stall does not cause.
-//! From then on it follows the number that keeps the mean latency at a target, and the excess is refused
-//! before it costs another node anything. If the [`Probe`] finds no queue, only responses beyond the
-//! deadline limit it. A firm below an equal share may exceed it, so the refusals go to the firms that
-//! cause the load.
+//! credit is unlimited until responses are slow and do not get faster, which a single stall does not
+//! cause. From then on it follows the number that keeps the mean latency at a target, and the excess is
+//! refused before it costs another node anything. A firm below an equal share may exceed it, so the
+//! refusals go to the firms that cause the load.
 
-use super::probe::Probe;
 use lotus_runtime::Time;
-use lotus_types::FirmId;
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -24,6 +21,8 @@ const FLOOD_RESERVE: u32 = 256;
 /// The target for the mean latency, in percent of the order deadline. That of orders falls by 4/7 of
 /// the share of refused ones: a low target would keep refusing a load that the path can carry.
 const ORDER_PERCENT: u64 = 90;
+/// It falls no lower than this.
+const MIN_ORDER_PERCENT: u64 = 50;
 /// The target during a flood, which leaves room for the other firms' bursts.
 const FLOOD_PERCENT: u64 = 25;
 /// A flood is limited from this mean latency on, and any other load from the deadline. The target of
@@ -34,11 +33,17 @@ const FLOOD_START_CUT_PERCENT: u64 = 20;
 /// Any other limit starts once the latency has stayed too high for this percentage of the deadline,
 /// and has not fallen by a tenth. After a stall it falls by itself.
 const START_DELAY_PERCENT: u64 = 200;
+/// It starts at once when the latency has reached this percentage of the first that was too high.
+const START_RISE_PERCENT: u64 = 115;
+/// An order that has expired counts with at least this latency, in percent of the deadline.
+const EXPIRED_PERCENT: u64 = 200;
 /// A target rises by this at [`MIN_LIMIT`], and by less as the limit grows. Among the credits that
 /// share a bottleneck, the larger ones thus yield first.
 const SMALL_LIMIT_PERCENT: u64 = 20;
 /// The queue delay that is too short to be worth a refusal.
 const QUEUE_DELAY_PERCENT: u64 = 5;
+/// The input delay from which the gateway itself counts as saturated. That of a sleeping one is lower.
+const SATURATED_INPUT_PERCENT: u64 = 10;
 /// A limit falls no lower than this share of what the recent throughput has in flight at the target.
 /// A queue takes several rounds to drain, and each would otherwise cut the limit again. Many small firms
 /// have up to twice the limit in flight, so a higher share keeps their latency at the deadline.
@@ -47,6 +52,38 @@ const THROUGHPUT_PERCENT: u64 = 70;
 const THROUGHPUT_ROUND_COUNT: u64 = 8;
 /// A limit ends after this many order deadlines in which it has not fallen or been reached.
 const EXPIRY_DEADLINE_COUNT: u32 = 4;
+
+/// What the other credits and the pings show at the end of a round.
+pub(super) struct Conditions {
+    /// The queue delay between the gateway and the leader. If there is none, only responses beyond the
+    /// deadline lower the limit. With `None`, only the gateway's own queue does.
+    pub ping_delay: Option<Duration>,
+    pub is_flood: bool,
+    /// Whether another credit yields first, so that this one aims at no less than the deadline.
+    pub has_precedence: bool,
+    /// Whether other requests cause most of the load, so that the limit neither starts nor falls.
+    pub is_minor_load: bool,
+}
+
+/// The outcome of a request, as evidence of the path's latency.
+#[derive(Clone, Copy)]
+pub(super) struct Response {
+    /// The latency counts from here, because the gateway itself can be the bottleneck.
+    pub arrival_time: Time,
+    /// `None` if the request has expired before the gateway has read it.
+    pub send_time: Option<Time>,
+    pub time: Time,
+    pub has_report: bool,
+}
+
+/// The first of the consecutive slow rounds.
+#[derive(Clone, Copy)]
+struct SlowRound {
+    end_time: Time,
+    latency_ns: u64,
+    /// If a stall has ended the round, this is higher than the mean, and than any later latency.
+    last_latency_ns: u64,
+}
 
 /// What has happened since the last change of the limit.
 #[derive(Default)]
@@ -73,7 +110,6 @@ pub(super) struct Credit {
     limit: Cell<u32>,
     round: Round,
     deadline: Duration,
-    is_for_cancels: bool,
     /// The moving average of the share of refused requests.
     refused_percent: Cell<u64>,
     /// Decaying sums of the rounds' reports and nanoseconds. Their quotient is the recent throughput.
@@ -82,19 +118,17 @@ pub(super) struct Credit {
     /// Whether a request has reached the limit since the last response. Only a response renews the
     /// limit, because requests that the gateway holds could otherwise keep it closed for all firms.
     is_reached: Cell<bool>,
-    /// The end and the latency of the first of the consecutive slow rounds without a limit.
-    first_slow_round: Cell<Option<(Time, u64)>>,
+    first_slow_round: Cell<Option<SlowRound>>,
 }
 
 impl Credit {
-    pub fn new(order_deadline: Duration, is_for_cancels: bool) -> Self {
+    pub fn new(order_deadline: Duration) -> Self {
         Self {
             load: Cell::new(0),
             firm_count: Cell::new(0),
             limit: Cell::new(UNLIMITED),
             round: Round::default(),
             deadline: order_deadline,
-            is_for_cancels,
             refused_percent: Cell::new(0),
             recent_sums: Cell::default(),
             expiry_time: Cell::default(),
@@ -103,14 +137,25 @@ impl Credit {
         }
     }
 
-    /// Returns whether `firm`, which has `firm_load` requests in flight, may send another.
     #[inline]
-    pub fn has_room(&self, firm: FirmId, firm_load: u32, now: Time, probe: &Probe) -> bool {
-        self.load.get() < self.limit.get() || self.has_share(firm, firm_load, now, probe)
+    pub fn get_load(&self) -> u32 {
+        self.load.get()
+    }
+
+    #[inline]
+    pub fn is_limited(&self) -> bool {
+        self.limit.get() != UNLIMITED
+    }
+
+    /// Returns whether a firm that has `firm_load` requests in flight may send another.
+    /// `is_beside_flood` tells whether another firm floods the path.
+    #[inline]
+    pub fn has_room(&self, firm_load: u32, now: Time, is_beside_flood: impl Fn() -> bool) -> bool {
+        self.load.get() < self.limit.get() || self.has_share(firm_load, now, is_beside_flood())
     }
 
     #[inline(never)]
-    fn has_share(&self, firm: FirmId, firm_load: u32, now: Time, probe: &Probe) -> bool {
+    fn has_share(&self, firm_load: u32, now: Time, is_beside_flood: bool) -> bool {
         let limit = self.limit.get();
         if now >= self.expiry_time.get() {
             self.limit.set(UNLIMITED);
@@ -118,22 +163,15 @@ impl Credit {
         }
         self.is_reached.set(true);
         let excess_count = self.load.get() - limit;
-        let has_share = match probe.dominant_firm.get() {
-            Some(other) if other != firm => excess_count < limit.max(FLOOD_RESERVE),
-            _ => {
+        let has_share = match is_beside_flood {
+            true => excess_count < limit.max(FLOOD_RESERVE),
+            false => {
                 firm_load.saturating_mul(self.firm_count.get()) < limit
                     && excess_count < limit.max(LIGHT_LOAD)
             }
         };
         self.round.refused_count.update(|count| count.saturating_add(u32::from(!has_share)));
         has_share
-    }
-
-    /// Records a request whose deadline has passed in its socket. The responses to the others would
-    /// not show that the gateway is behind with its input.
-    pub fn record_expiry(&self, now: Time, probe: &Probe) {
-        let arrival_time = Time(now.0.saturating_sub(self.scale_deadline(200)));
-        self.record_response([arrival_time, now, now], probe);
     }
 
     fn set_limit(&self, limit: u32, now: Time) {
@@ -144,7 +182,7 @@ impl Credit {
     /// Returns whether its limit may depend on the next ping.
     #[inline]
     pub fn needs_ping(&self) -> bool {
-        self.load.get() >= LIGHT_LOAD || self.limit.get() != UNLIMITED
+        self.load.get() >= LIGHT_LOAD || self.is_limited()
     }
 
     /// Counts a request of a firm that had `firm_load` in flight.
@@ -163,35 +201,40 @@ impl Credit {
         self.firm_count.update(|count| count - u32::from(firm_load == 0));
     }
 
-    /// The latency counts from `arrival_time`, because the gateway itself can be the bottleneck.
-    #[inline]
-    fn record_response(&self, [arrival_time, send_time, now]: [Time; 3], probe: &Probe) {
-        let round = &self.round;
+    /// Records `response`. At the end of a round, it adjusts the limit.
+    #[inline(always)]
+    pub fn record_response(&self, response: Response, get_conditions: impl FnOnce() -> Conditions) {
+        let (Response { arrival_time, time: now, .. }, round) = (response, &self.round);
+        let mut latency_ns = now.0.saturating_sub(arrival_time.0);
+        let mut can_end_round = true;
+        if response.has_report {
+            round.report_count.update(|count| count.wrapping_add(1));
+        } else if latency_ns <= self.scale_deadline(FLOOD_START_PERCENT) {
+            // A prompt refusal does not show that the path has room.
+            return;
+        } else {
+            // While its log is behind, a leader refuses just before the deadline. Only the next
+            // report shows whether that is a stall.
+            can_end_round = latency_ns >= self.scale_deadline(100);
+            latency_ns = latency_ns.max(self.scale_deadline(EXPIRED_PERCENT));
+        }
         if self.is_reached.take() {
             self.set_limit(self.limit.get(), now);
         }
-        if send_time < round.start_time.get() && self.limit.get() != UNLIMITED {
-            return;
-        }
-        round.latency_sum_ns.update(|sum| sum.wrapping_add(now.0.saturating_sub(arrival_time.0)));
-        let input_delay_ns = send_time.0.saturating_sub(arrival_time.0);
+        let input_delay_ns = match response.send_time {
+            Some(time) if time < round.start_time.get() && self.is_limited() => return,
+            Some(time) => time.0.saturating_sub(arrival_time.0),
+            None => latency_ns,
+        };
+        round.latency_sum_ns.update(|sum| sum.wrapping_add(latency_ns));
         round.input_delay_sum_ns.update(|sum| sum.wrapping_add(input_delay_ns));
-        round.response_count.update(|count| count + 1);
+        round.response_count.update(|count| count.saturating_add(1));
         if now >= round.end_time.get() {
-            self.advance_round(now, probe);
-        }
-    }
-
-    #[inline]
-    pub fn record_report(&self, times: [Time; 3], probe: &Probe) {
-        self.round.report_count.update(|count| count.wrapping_add(1));
-        self.record_response(times, probe);
-    }
-
-    /// Records a leader's refusal. A prompt one does not show that the partition has room.
-    pub fn record_refusal(&self, times @ [arrival_time, _, now]: [Time; 3], probe: &Probe) {
-        if now.0 > arrival_time.0 + self.scale_deadline(FLOOD_START_PERCENT) {
-            self.record_response(times, probe);
+            if round.response_count.get() == 1 {
+                self.start_round(now);
+            } else if can_end_round {
+                self.finish_round(now, latency_ns, &get_conditions());
+            }
         }
     }
 
@@ -200,27 +243,32 @@ impl Credit {
     }
 
     /// Returns the mean latency that the credit aims at, in percent of the order deadline.
-    fn compute_target(&self, is_flood: bool) -> u64 {
+    fn compute_target(&self, conditions: &Conditions) -> u64 {
         let limit = self.limit.get();
         let extra_percent = SMALL_LIMIT_PERCENT / u64::from(limit / MIN_LIMIT).isqrt();
-        match (limit == UNLIMITED || self.is_for_cancels, is_flood) {
+        let refused_percent = self.refused_percent.get();
+        match (limit == UNLIMITED || conditions.has_precedence, conditions.is_flood) {
             (true, false) => 100,
             (true, true) => FLOOD_START_PERCENT,
-            (false, false) => ORDER_PERCENT - self.refused_percent.get() * 4 / 7 + extra_percent,
+            (false, false) => {
+                (ORDER_PERCENT - refused_percent * 4 / 7).max(MIN_ORDER_PERCENT) + extra_percent
+            }
             (false, true) => FLOOD_PERCENT + extra_percent,
         }
     }
 
     #[inline(never)]
-    fn advance_round(&self, now: Time, probe: &Probe) {
-        let round = &self.round;
-        if round.response_count.get() == 1 {
-            if now > round.start_time.get() + self.deadline * EXPIRY_DEADLINE_COUNT {
-                // The load has paused, or the path has stalled again.
-                self.first_slow_round.set(None);
-            }
-            return round.end_time.set(now + self.deadline / 4);
+    fn start_round(&self, now: Time) {
+        if now > self.round.start_time.get() + self.deadline * EXPIRY_DEADLINE_COUNT {
+            // The load has paused, or the path has stalled again.
+            self.first_slow_round.set(None);
         }
+        self.round.end_time.set(now + self.deadline / 4);
+    }
+
+    #[inline(never)]
+    fn finish_round(&self, now: Time, last_latency_ns: u64, conditions: &Conditions) {
+        let round = &self.round;
         self.update_throughput(now - round.start_time.replace(now));
         if now >= self.expiry_time.get() {
             self.limit.set(UNLIMITED);
@@ -228,24 +276,30 @@ impl Credit {
         let response_count = u64::from(round.response_count.take());
         let [latency_ns, input_delay_ns] = [&round.latency_sum_ns, &round.input_delay_sum_ns]
             .map(|sum| sum.take() / response_count);
-        let queue_ns = probe.get_queue_delay().as_nanos() as u64 + input_delay_ns;
         let refused_count = u64::from(round.refused_count.take());
         let offered_count = refused_count + u64::from(round.admitted_count.take());
         self.refused_percent
             .update(|mean| (3 * mean + 100 * refused_count / offered_count.max(1)) / 4);
-        let is_flood = probe.dominant_firm.get().is_some();
-        let target_percent = self.compute_target(is_flood);
+        let (is_flood, target_percent) = (conditions.is_flood, self.compute_target(conditions));
         // By Little's law, a saturated path has a latency in proportion to its load.
         let divide =
             |percent, actual_ns: u64| 100 * self.scale_deadline(percent) / actual_ns.max(1);
-        let mut percent = divide(target_percent, latency_ns);
-        if latency_ns <= self.scale_deadline(100) {
-            percent = percent.max(divide(QUEUE_DELAY_PERCENT, queue_ns));
-        }
+        let min_percent = match conditions.ping_delay {
+            None if self.is_limited() => divide(QUEUE_DELAY_PERCENT, input_delay_ns),
+            None => divide(SATURATED_INPUT_PERCENT, input_delay_ns),
+            Some(_) if latency_ns > self.scale_deadline(100) => 0,
+            Some(delay) => divide(QUEUE_DELAY_PERCENT, delay.as_nanos() as u64 + input_delay_ns),
+        };
+        let percent = divide(target_percent, latency_ns).max(min_percent);
         let (limit, peak_load) = (self.limit.get(), round.peak_load.replace(self.load.get()));
         let scale = |load: u32, percent: u64| u32::try_from(u64::from(load) * percent / 100);
-        let is_slow = percent < 100 && peak_load >= limit.min(LIGHT_LOAD);
-        let has_queue = self.record_round(is_slow, latency_ns, now);
+        let is_slow =
+            percent < 100 && peak_load >= limit.min(LIGHT_LOAD) && !conditions.is_minor_load;
+        let has_queue = self.record_round(is_slow.then_some(SlowRound {
+            end_time: now,
+            latency_ns,
+            last_latency_ns,
+        }));
         // The other firms wait behind all that a flood gets before its limit.
         if has_queue || (is_slow && (is_flood || limit != UNLIMITED)) {
             let (percent, min_limit) = match (is_flood, limit) {
@@ -278,12 +332,17 @@ impl Credit {
         limit.try_into().unwrap_or(UNLIMITED)
     }
 
-    /// Returns whether the slow rounds so far show a standing queue.
-    fn record_round(&self, is_slow: bool, latency_ns: u64, now: Time) -> bool {
-        let first = self.first_slow_round.take().filter(|_| is_slow);
-        let waiting =
-            first.filter(|(time, _)| now.0 < time.0 + self.scale_deadline(START_DELAY_PERCENT));
-        self.first_slow_round.set(waiting.or(is_slow.then_some((now, latency_ns))));
-        waiting.is_none() && first.is_some_and(|(_, first_ns)| latency_ns > first_ns / 10 * 9)
+    /// Records the round that has ended, or `None` if it was not slow. Returns whether the slow rounds
+    /// so far show a queue that grows or stands.
+    fn record_round(&self, slow_round: Option<SlowRound>) -> bool {
+        let Some((first, last)) = self.first_slow_round.replace(slow_round).zip(slow_round) else {
+            return false;
+        };
+        let is_due = last.end_time.0 >= first.end_time.0 + self.scale_deadline(START_DELAY_PERCENT);
+        if !is_due {
+            self.first_slow_round.set(Some(first));
+        }
+        last.latency_ns > first.latency_ns.max(first.last_latency_ns) / 100 * START_RISE_PERCENT
+            || (is_due && last.latency_ns > first.latency_ns / 10 * 9)
     }
 }

@@ -1,5 +1,5 @@
-//! Counts what one firm has in flight from this gateway to each partition, against the partition's
-//! [`Credit`] and the firm's own window.
+//! Counts what one firm has in flight from this gateway to each partition, against the [`Credit`]s of
+//! the partition and the gateway, and against the firm's own window.
 //!
 //! Without them, a flood would queue in the sockets between nodes, where neither priority nor expiry
 //! applies, and delay everyone.
@@ -7,7 +7,7 @@
 mod credit;
 mod probe;
 
-use credit::Credit;
+use credit::{Conditions, Credit, Response};
 use lotus_options::{CANCEL_CAPACITY_FACTOR, VenueOptions};
 use lotus_runtime::Time;
 use lotus_types::{Action, FirmId, GatewayId, PartitionId, prefetch};
@@ -20,6 +20,8 @@ use std::time::Duration;
 
 /// A firm may have this many cancels in flight whatever the credit.
 const MIN_CANCEL_COUNT: u32 = 128;
+/// Outside a flood, cancels are limited only if this many are in flight for each order.
+const CANCELS_PER_ORDER: u32 = 3;
 
 /// Each kind is counted by itself, so that neither orders nor polling get a cancel refused.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,17 +38,22 @@ pub(super) struct PartitionCredits {
     credits: [Credit; 3],
     probe: Probe,
     ping_interval: Duration,
+    /// The credit for the orders of all partitions. Theirs cannot divide a saturated gateway's time:
+    /// the one with the shortest path would take it all, and keep the others late.
+    gateway_credit: Rc<Credit>,
 }
 
 impl PartitionCredits {
-    pub fn new(options: &VenueOptions) -> Rc<Self> {
-        let credits = [Kind::Order, Kind::Cancel, Kind::Status]
-            .map(|kind| Credit::new(options.order_deadline, kind == Kind::Cancel));
-        Rc::new(Self {
-            credits,
+    /// Returns the credits of one gateway, indexed by partition.
+    pub fn create_all(options: &VenueOptions, partition_count: usize) -> Box<[Rc<Self>]> {
+        let gateway_credit = Rc::new(Credit::new(options.order_deadline));
+        let create_credits = |_| Self {
+            credits: std::array::from_fn(|_| Credit::new(options.order_deadline)),
             probe: Probe::default(),
             ping_interval: options.order_deadline / 2,
-        })
+            gateway_credit: gateway_credit.clone(),
+        };
+        (0..partition_count).map(create_credits).map(Rc::new).collect()
     }
 
     /// Starts to measure the path of a new stream.
@@ -65,12 +72,45 @@ impl PartitionCredits {
         self.probe.dominant_firm.set(dominant_firm);
         self.probe.record_round_trip(now - send_time);
     }
+
+    #[inline]
+    fn record_response(&self, kind: Kind, response: Response) {
+        self.credits[kind as usize].record_response(response, || self.get_conditions(kind));
+        if kind == Kind::Order {
+            self.gateway_credit.record_response(response, || Conditions {
+                ping_delay: None,
+                is_flood: false,
+                has_precedence: false,
+                is_minor_load: false,
+            });
+        }
+    }
+
+    #[cold]
+    fn get_conditions(&self, kind: Kind) -> Conditions {
+        let is_flood = self.probe.dominant_firm.get().is_some();
+        let [order_count, cancel_count, _] = self.credits.each_ref().map(Credit::get_load);
+        Conditions {
+            ping_delay: Some(self.probe.get_queue_delay()),
+            is_flood,
+            has_precedence: match kind {
+                Kind::Order => !is_flood && self.gateway_credit.is_limited(),
+                Kind::Cancel => true,
+                Kind::Status => false,
+            },
+            is_minor_load: kind == Kind::Cancel
+                && !is_flood
+                && cancel_count / CANCELS_PER_ORDER < order_count,
+        }
+    }
 }
 
 struct Window {
     firm: FirmId,
     /// Indexed by [`Kind`].
     loads: [Cell<u32>; 3],
+    /// In a firm's first window, its orders in all partitions.
+    total_order_count: Cell<u32>,
     /// The most orders at all gateways of the node.
     capacity: u32,
     shared: Rc<PartitionCredits>,
@@ -103,6 +143,7 @@ impl FirmWindows {
         let create_window = |shared: &Rc<PartitionCredits>| Window {
             firm,
             loads: Default::default(),
+            total_order_count: Cell::new(0),
             capacity,
             shared: shared.clone(),
             gateway_count: gateway_count.clone(),
@@ -117,12 +158,12 @@ impl FirmWindows {
     }
 
     /// Records an order whose deadline has passed before the gateway has read it.
-    pub fn record_expiry(&self, partition: PartitionId, now: Time) {
-        let shared = &self.0[usize::from(partition.0)].shared;
-        shared.credits[Kind::Order as usize].record_expiry(now, &shared.probe);
+    pub fn record_expiry(&self, partition: PartitionId, arrival_time: Time, now: Time) {
+        let response = Response { arrival_time, send_time: None, time: now, has_report: false };
+        self.0[usize::from(partition.0)].shared.record_response(Kind::Order, response);
     }
 
-    /// Takes a slot, if the window and the credit have room.
+    /// Takes a slot, if the window and the credits have room.
     #[inline]
     pub fn try_acquire(
         &self,
@@ -136,17 +177,26 @@ impl FirmWindows {
             _ => Kind::Cancel,
         };
         let window = &self.0[usize::from(partition.0)];
-        let (load, credit) =
-            (window.loads[kind as usize].get(), &window.shared.credits[kind as usize]);
+        let PartitionCredits { credits, probe, gateway_credit, .. } = &*window.shared;
+        let (load, credit) = (window.loads[kind as usize].get(), &credits[kind as usize]);
+        let is_beside_flood = || probe.dominant_firm.get().is_some_and(|firm| firm != window.firm);
         let has_credit = || {
             (kind == Kind::Cancel && load < MIN_CANCEL_COUNT)
-                || credit.has_room(window.firm, load, now, &window.shared.probe)
+                || credit.has_room(load, now, is_beside_flood)
         };
-        (window.has_room(kind, load) && has_credit()).then(|| {
-            window.loads[kind as usize].set(load + 1);
-            credit.add_request(load);
-            Permit { windows: Some(self.clone()), partition_index: partition.0, kind }
-        })
+        if !window.has_room(kind, load) || !has_credit() {
+            return None;
+        }
+        if kind == Kind::Order {
+            let total_count = &self.0[0].total_order_count;
+            if !gateway_credit.has_room(total_count.get(), now, is_beside_flood) {
+                return None;
+            }
+            gateway_credit.add_request(total_count.replace(total_count.get() + 1));
+        }
+        window.loads[kind as usize].set(load + 1);
+        credit.add_request(load);
+        Some(Permit { windows: Some(self.clone()), partition_index: partition.0, kind })
     }
 }
 
@@ -160,31 +210,28 @@ pub(super) struct Permit {
 }
 
 impl Permit {
-    #[inline]
-    fn find_window(&self) -> Option<&Window> {
-        Some(&self.windows.as_ref()?.0[usize::from(self.partition_index)])
-    }
-
     /// Frees the slot of a request that the leader has answered with a report, or else has declined.
-    /// `times` are those of its arrival, its sending and the answer.
+    /// The times are those of its arrival, its sending and the answer.
     #[inline]
-    pub fn record_response(self, has_report: bool, times: [Time; 3]) {
-        let Some(Window { shared, .. }) = self.find_window() else { return };
-        let credit = &shared.credits[self.kind as usize];
-        match has_report {
-            true => credit.record_report(times, &shared.probe),
-            false => credit.record_refusal(times, &shared.probe),
-        }
+    pub fn record_response(self, has_report: bool, [arrival_time, send_time, time]: [Time; 3]) {
+        let Some(FirmWindows(windows)) = &self.windows else { return };
+        let response = Response { arrival_time, send_time: Some(send_time), time, has_report };
+        windows[usize::from(self.partition_index)].shared.record_response(self.kind, response);
     }
 }
 
 impl Drop for Permit {
     #[inline]
     fn drop(&mut self) {
-        if let Some(Window { loads, shared, .. }) = self.find_window() {
-            let load = &loads[self.kind as usize];
+        let Some(FirmWindows(windows)) = &self.windows else { return };
+        let Window { loads, shared, .. } = &windows[usize::from(self.partition_index)];
+        let remove_request = |credit: &Credit, load: &Cell<u32>| {
             load.update(|load| load - 1);
-            shared.credits[self.kind as usize].remove_request(load.get());
+            credit.remove_request(load.get());
+        };
+        remove_request(&shared.credits[self.kind as usize], &loads[self.kind as usize]);
+        if self.kind == Kind::Order {
+            remove_request(&shared.gateway_credit, &windows[0].total_order_count);
         }
     }
 }

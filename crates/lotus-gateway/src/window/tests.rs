@@ -46,7 +46,8 @@ struct Path {
 impl Path {
     /// Its capacity is 500,000 requests per second.
     fn new(gateway_count: usize) -> Self {
-        let create_credits = |_| PartitionCredits::new(&VenueOptions::default());
+        let create_credits =
+            |_| PartitionCredits::create_all(&VenueOptions::default(), 1)[0].clone();
         Self {
             credits: (0..gateway_count).map(create_credits).collect(),
             senders: Vec::new(),

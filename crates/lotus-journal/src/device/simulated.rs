@@ -11,19 +11,25 @@ use super::{Completion, LogDevice};
 pub struct SimulatedLogBackend {
     device: LogDevice,
     in_flight: Vec<(Time, Completion)>,
+    /// The inverse of the disk's bandwidth, or 0 if that is unlimited.
+    pub ns_per_byte: u64,
+    /// When the bytes of the submitted writes have been transferred.
+    transfer_end_time: Time,
 }
 
 impl SimulatedLogBackend {
     /// Returns a backend that serves `device`.
     pub fn new(device: LogDevice) -> Self {
-        Self { device, in_flight: Vec::new() }
+        Self { device, in_flight: Vec::new(), ns_per_byte: 0, transfer_end_time: Time::ZERO }
     }
 
     /// Starts the submitted writes, asking `get_latency` once for each. Call it after each turn.
     pub fn submit_writes(&mut self, now: Time, mut get_latency: impl FnMut() -> Duration) {
         while let Some(write) = self.device.take_submission() {
             let result = write.write_bytes();
-            self.in_flight.push((now + get_latency(), (write, result)));
+            let transfer_ns = self.ns_per_byte * write.buffer.get_bytes().len() as u64;
+            self.transfer_end_time = Time(self.transfer_end_time.max(now).0 + transfer_ns);
+            self.in_flight.push((self.transfer_end_time + get_latency(), (write, result)));
         }
     }
 

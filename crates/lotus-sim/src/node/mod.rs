@@ -47,6 +47,8 @@ pub(crate) struct NodeFaults {
     pub pause_count: i32,
     pub hang_count: i32,
     pub disk_delay: u64,
+    /// The inverse of the log's bandwidth, or 0 if that is unlimited.
+    pub disk_ns_per_byte: u64,
     pub job_delay: u64,
     pub activation_cost: u64,
     pub wall_offset: i64,
@@ -315,6 +317,7 @@ impl SimulatedNode {
             now,
         );
         incarnation.channels.send_batches((0, incarnation.runtime.get_system()), plan, random, now);
+        incarnation.log_backend.ns_per_byte = faults.disk_ns_per_byte;
         incarnation.log_backend.submit_writes(Time(now), || {
             let latency = random.draw_uniform(plan.max_sync_latency / 4..=plan.max_sync_latency);
             Duration::from_nanos(latency + faults.disk_delay)

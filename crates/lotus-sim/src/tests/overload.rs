@@ -1,4 +1,4 @@
-//! Admission while reductions cost virtual time, so that the nodes have a capacity.
+//! Admission while reductions or written bytes cost virtual time, so that the nodes have a capacity.
 
 use super::experience::{run_flow, sum_terms};
 use super::scenarios::create_order;
@@ -7,7 +7,8 @@ use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{Action, OrderId, ReportKind, Side, Symbol};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 const DEADLINE: u64 = 5 * MILLISECOND;
 const STEP: u64 = 100 * MICROSECOND;
@@ -16,7 +17,10 @@ const STEP: u64 = 100 * MICROSECOND;
 struct Counts {
     sent: u64,
     on_time: u64,
+    /// The requests that have had a report, however late.
+    journaled: u64,
     sent_cancels: u64,
+    journaled_cancels: u64,
     on_time_cancels: u64,
 }
 
@@ -30,6 +34,8 @@ struct Load {
     /// Earlier requests are not counted.
     start_time: u64,
     last_order_id: u64,
+    /// The members' gateways, which no load may change.
+    gateways: Vec<SocketAddr>,
 }
 
 impl Load {
@@ -67,6 +73,7 @@ impl Load {
             for (index, member) in
                 simulation.members[..self.live_orders.len()].iter_mut().enumerate()
             {
+                assert_eq!(member.get_gateway(), self.gateways[index], "member {index} has moved");
                 // Nothing trades, so each report is an outcome.
                 let reports = &member.reports[member.reports.len() - member.latencies.len()..];
                 for (report, latency) in reports.iter().zip(member.latencies.drain(..)) {
@@ -75,11 +82,15 @@ impl Load {
                     let (counts, on_time) =
                         (&mut self.counts[index % 2], u64::from(is_counted && latency <= DEADLINE));
                     counts.on_time += on_time;
+                    counts.journaled += u64::from(is_counted);
                     match report.kind {
                         ReportKind::Accepted { order_id, .. } => {
                             self.live_orders[index].push_back((report.symbol, order_id))
                         }
-                        _ => counts.on_time_cancels += on_time,
+                        _ => {
+                            counts.journaled_cancels += u64::from(is_counted);
+                            counts.on_time_cancels += on_time
+                        }
                     }
                 }
             }
@@ -122,6 +133,7 @@ fn run_load(
             counts: Default::default(),
             start_time: 0,
             last_order_id: 0,
+            gateways: simulation.members.iter().map(|member| member.get_gateway()).collect(),
         };
         let term_sum = sum_terms(simulation);
         script(simulation, &mut load)?;
@@ -175,6 +187,72 @@ fn misses_no_request_of_a_busy_instrument_three_deadlines_after_its_disks_have_s
         let counts = load.measure_firms(simulation, traffic, 3 * DEADLINE)?;
 
         assert!(counts.iter().all(|firm| firm.on_time == firm.sent), "{counts:?}");
+        Ok(())
+    });
+}
+
+/// Both firms offer `capacity` each, between two loads of half that in all. Most of the capacity must
+/// be accepted, no cancel may be refused, and the second light load must be on time.
+fn check_double_load(simulation: &mut Simulation, load: &mut Load, capacity: u64) -> Verdict {
+    let [light, heavy] = [capacity / 4, capacity].map(|rate| ([rate; 2], 3));
+    load.run_for(simulation, light, 30 * MILLISECOND)?;
+    load.run_for(simulation, heavy, 100 * MILLISECOND)?;
+
+    load.measure_firms(simulation, heavy, SECOND / 5)?;
+    load.run_for(simulation, ([0; 2], 0), 3 * DEADLINE)?;
+    let counts = load.counts;
+    load.run_for(simulation, light, SECOND / 5)?;
+    let later_counts = load.measure_firms(simulation, light, SECOND / 20)?;
+
+    let journaled_count: u64 = counts.iter().map(|firm| firm.journaled).sum();
+    assert!(journaled_count * 5 >= capacity * 3 / 4, "{counts:?}");
+    assert!(counts.iter().all(|firm| firm.journaled_cancels == firm.sent_cancels), "{counts:?}");
+    assert!(later_counts.iter().all(|firm| firm.on_time == firm.sent), "{later_counts:?}");
+    Ok(())
+}
+
+#[test]
+fn accepts_most_of_the_capacity_and_every_cancel_at_twice_what_the_threads_carry() {
+    for (thread_count, capacity) in [(1, 240_000), (5, 640_000)] {
+        let turn_cost = 100 * MICROSECOND / thread_count as u64;
+        run_load(thread_count, [600, turn_cost], |simulation, load| {
+            check_double_load(simulation, load, capacity)
+        });
+    }
+}
+
+/// A request takes about 20 bytes of the log.
+#[test]
+fn accepts_most_of_the_capacity_and_every_cancel_at_twice_what_the_disks_carry() {
+    run_load(1, [100, 20 * MICROSECOND], |simulation, load| {
+        simulation.nodes.iter_mut().for_each(|node| node.faults.disk_ns_per_byte = 200);
+        check_double_load(simulation, load, 240_000)
+    });
+}
+
+/// A gateway's requests to the leader on its own thread are the fastest.
+#[test]
+fn shares_a_saturated_gateway_between_partitions_and_answers_cancels_on_time() {
+    run_load(1, [600, 100 * MICROSECOND], |simulation, load| {
+        let traffic = ([360_000; 2], 3);
+        load.run_for(simulation, traffic, 100 * MILLISECOND)?;
+        let members = &simulation.members[..simulation.plan.member_count];
+        let start_counts = Vec::from_iter(members.iter().map(|member| member.reports.len()));
+
+        let counts = load.measure_firms(simulation, traffic, SECOND / 5)?;
+
+        let mut report_counts = BTreeMap::<_, u64>::new();
+        for (member, start_count) in simulation.members.iter().zip(start_counts) {
+            for report in &member.reports[start_count..] {
+                *report_counts.entry((member.get_gateway(), report.symbol)).or_default() += 1;
+            }
+        }
+        let equal_share = report_counts.values().sum::<u64>() / 9;
+        let served_count = report_counts.values().filter(|&&count| count > equal_share / 3).count();
+        assert_eq!(served_count, 9, "{report_counts:?}");
+        for firm in counts {
+            assert!(firm.on_time_cancels >= firm.sent_cancels * 99 / 100, "{counts:?}");
+        }
         Ok(())
     });
 }
