@@ -21,7 +21,7 @@ Moving a login would move live orders between credit accounts, escape a kill swi
 ## A group's drop copy
 
 A stream with its own numbers for each group would need counters in the ledger, in each generation and in the recorded chunks. The feed thread filters the firm's stream instead, and
-`DropCopySkipped` keeps the client's check for gaps. It reveals how many reports the firm has. The filter uses the group that the partition has logged
+`DropCopySkipped` keeps the client's check for gaps. That revealed how many reports the firm has, so the filter now [renumbers them](bugs/risk_group_sees_firm_report_count.md). The filter uses the group that the partition has logged
 for the session, because a forced recovery can take the login from the control group and leave its reports.
 
 ## Every action is classified

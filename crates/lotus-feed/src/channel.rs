@@ -3,7 +3,7 @@
 use crate::cursor::Encoding;
 use crate::link::ReplicaReport;
 use crate::message_log::{MessageLog, encode_drop_copy};
-use lotus_ledger::{ItchSessions, PermissionTable};
+use lotus_ledger::{GroupCounts, GroupNumbering, ItchSessions, PermissionTable};
 use lotus_partition::{FeedItem, Numbering};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{System, Time, Waker};
@@ -24,6 +24,8 @@ pub(crate) struct LiveMessages {
     pub forks: Vec<Fork>,
     /// `None` unless this is the ITCH stream of a channel that has one.
     pub sessions: Option<ItchSessions>,
+    /// It is empty unless this is a drop copy.
+    pub groups: Box<GroupNumbering>,
 }
 
 /// One encoding of a channel.
@@ -39,6 +41,8 @@ pub(crate) struct Stream {
     has_changed: Cell<bool>,
     /// For a drop copy, the live position when old copies were last discarded.
     discard_position: Cell<u64>,
+    /// For a drop copy, the counts of the firm's risk groups at the live position.
+    pub group_counts: RefCell<GroupCounts>,
 }
 
 impl Stream {
@@ -117,7 +121,7 @@ impl Stream {
     }
 
     fn set_numbering(&self, numbering: Numbering, sessions: Option<ItchSessions>, capacity: usize) {
-        let Numbering { next_number, day_start_number, forks } = numbering;
+        let Numbering { next_number, day_start_number, forks, groups } = numbering;
         let batched_count = self.batched_count.get() as u64;
         let log = (self.live.take().map(|live| live.log))
             .filter(|log| log.get_positions().end + batched_count == next_number)
@@ -125,7 +129,8 @@ impl Stream {
                 self.discard_batches();
                 MessageLog::new(next_number, capacity)
             });
-        self.live.replace(Some(LiveMessages { log, day_start_number, forks, sessions }));
+        let groups = groups.unwrap_or_default();
+        self.live.replace(Some(LiveMessages { log, day_start_number, forks, sessions, groups }));
     }
 }
 
@@ -199,15 +204,18 @@ impl Channel {
                     .append_message(|output| message.encode(output));
             }
             FeedItem::Permissions(table) => drop(self.permissions.replace(*table)),
+            FeedItem::GroupCounts(firm, counts) => {
+                self.get_stream(Encoding::DropCopy(firm)).group_counts.replace(counts);
+            }
             FeedItem::DropCopy(RiskScope { firm, risk_group }, copy) => {
                 let mut table = self.permissions.borrow_mut();
                 let permissions = table.get_permissions(copy.session);
                 if permissions.risk_group != risk_group {
                     table.set_permissions(copy.session, Permissions { risk_group, ..permissions });
                 }
-                change_stream(Encoding::DropCopy(firm))
-                    .borrow_log()
-                    .append_message(|output| encode_drop_copy(*copy, output));
+                let stream = change_stream(Encoding::DropCopy(firm));
+                stream.borrow_log().append_message(|output| encode_drop_copy(*copy, output));
+                stream.group_counts.borrow_mut().add_reports(risk_group, 1);
                 self.copy_count.update(|count| count + 1);
                 if self.copy_count.get() == self.capacity {
                     self.discard_old_copies();

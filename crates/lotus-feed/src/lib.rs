@@ -10,6 +10,7 @@ mod backpressure;
 mod channel;
 mod cursor;
 mod directory;
+mod group_cursor;
 mod history;
 mod link;
 mod message_log;

@@ -7,6 +7,7 @@ use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
+use super::group_cursor::find_start_numbers;
 use super::history::{
     Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest, TradeSelection,
 };
@@ -225,15 +226,15 @@ impl Subscriber {
     }
 
     fn start_subscription(&mut self, pending: PendingSubscription) {
-        let PendingSubscription { mut cursor, from_number, count, generation_id: claimed_id } =
-            pending;
+        let PendingSubscription { cursor, from_number, count, generation_id: claimed_id } = pending;
         let partition = cursor.channel.id;
-        let numbers = cursor
-            .stream
-            .get_live()
-            .map(|live| (live.day_start_number, live.log.get_positions().end));
+        let numbers = match self.risk_group {
+            RiskGroupId::NONE => (cursor.stream.get_live())
+                .map(|live| [live.day_start_number, live.log.get_positions().end]),
+            risk_group => find_start_numbers(&cursor, risk_group),
+        };
         let numbers = numbers.filter(|_| cursor.channel.accepts_requests());
-        let Some((day_start_number, first_live_number)) = numbers else {
+        let Some([day_start_number, first_live_number]) = numbers else {
             return self.reject_request(partition, SubscribeRejectReason::Unavailable);
         };
         let next_number = match from_number {
@@ -255,8 +256,7 @@ impl Subscriber {
             );
         }
         self.connection.send(&ServerMessage::Subscribed { partition, next_number, generation_id });
-        cursor.position = next_number;
-        let subscription = Subscription { cursor, end_number, has_sent: false };
+        let subscription = Subscription::new(cursor, self.risk_group, next_number..end_number);
         self.subscriptions.insert(partition, subscription);
     }
 
@@ -266,14 +266,13 @@ impl Subscriber {
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
         for subscription in self.subscriptions.values_mut() {
-            let wait = subscription.send_messages(&self.connection, self.risk_group);
+            let wait = subscription.send_messages(&self.connection);
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));
             }
         }
-        self.subscriptions
-            .retain(|_, subscription| subscription.cursor.position < subscription.end_number);
+        self.subscriptions.retain(|_, subscription| !subscription.is_complete());
         has_more
     }
 
@@ -309,8 +308,9 @@ impl Subscriber {
             return;
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
-        for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
-            let next_number = cursor.position;
+        for (&partition, subscription) in &mut self.subscriptions {
+            let next_number = subscription.get_next_number();
+            let Subscription { cursor, has_sent, .. } = subscription;
             let is_current = cursor.channel.is_current() && !self.server.has_missed_records();
             if !std::mem::take(has_sent) || !is_current {
                 self.connection.send(&ServerMessage::ChannelHeartbeat {

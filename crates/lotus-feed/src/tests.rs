@@ -1,5 +1,7 @@
 //! A feed server whose scheduler the tests play.
 
+mod group_copies;
+
 use crate::cursor::{Cursor, Encoding, Wait};
 use crate::link::{CaptureRequest, Source};
 use crate::{FeedLink, FeedOptions, FeedServer};

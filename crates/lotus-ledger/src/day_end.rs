@@ -1,5 +1,6 @@
 //! The last command of a trading day, in steps of bounded cost.
 
+use crate::group_counts::GroupCounts;
 use crate::itch::Restatement;
 use crate::{ApplyError, Books, Ledger, OutputSink, Step};
 use lotus_types::{DayBoundary, FirmId, TradingPhase, charge_reductions};
@@ -11,11 +12,12 @@ pub(crate) struct DayEnd {
     restatement: Restatement,
     /// The last firm in `report_counts`.
     counted_firm: Bound<FirmId>,
-    /// The number of each firm's last drop copy, in order of firm id.
-    report_counts: Vec<u64>,
+    /// The number of each firm's last drop copy, and the counts of its risk groups, in order of firm id.
+    report_counts: Vec<(u64, GroupCounts)>,
     /// How many sessions of the next firm are in `report_number_sum`.
     session_count: usize,
     report_number_sum: u64,
+    group_totals: GroupCounts,
 }
 
 impl DayEnd {
@@ -26,6 +28,7 @@ impl DayEnd {
             report_counts: Vec::new(),
             session_count: 0,
             report_number_sum: 0,
+            group_totals: GroupCounts::default(),
         }
     }
 }
@@ -56,8 +59,10 @@ impl Ledger {
         self.protection.risk.take_traded_notionals();
         self.reset_traded_values();
         charge_reductions(day_end.report_counts.len() / 2);
-        for (firm, &count) in self.sessions.firms.0.values_mut().zip(&day_end.report_counts) {
-            firm.earlier_report_count = count;
+        for (firm, counts) in
+            self.sessions.firms.0.values_mut().zip(day_end.report_counts.drain(..))
+        {
+            (firm.earlier_report_count, firm.groups.day_start_counts) = counts;
         }
         step.sink.handle_day_end(&boundary);
         self.finish_market_command(TradingPhase::Closed, step);
@@ -108,11 +113,17 @@ impl Ledger {
             let number = self.sessions.get_last_report_number(session);
             day_end.report_number_sum = day_end.report_number_sum.wrapping_add(number);
             day_end.session_count += 1;
+            if self.has_group_numbers() {
+                let count = self.sessions.count_generation_reports(session);
+                day_end.group_totals.add_reports(self.get_permissions(session).risk_group, count);
+            }
         }
         if day_end.session_count == firm.sessions.len() {
             charge_reductions(1);
             let sum = std::mem::take(&mut day_end.report_number_sum);
-            day_end.report_counts.push(firm.report_offset.wrapping_add(sum));
+            let counts =
+                firm.groups.remove_shared_reports(std::mem::take(&mut day_end.group_totals));
+            day_end.report_counts.push((firm.report_offset.wrapping_add(sum), counts));
             (day_end.counted_firm, day_end.session_count) = (Bound::Excluded(firm_id), 0);
         }
         false

@@ -1,7 +1,9 @@
 //! Which of a partition's sessions belong to each firm.
 
-use crate::sessions::SessionTable;
-use lotus_types::{FirmId, SessionId, charge_reductions};
+use crate::Ledger;
+use crate::group_counts::{GroupCounts, GroupNumbering};
+use crate::versioned::AddedIn;
+use lotus_types::{FirmId, RiskGroupId, SessionId, charge_reductions};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -14,6 +16,9 @@ pub(crate) struct Firm {
     pub(crate) report_offset: u64,
     /// The firm's reports before the current trading day.
     pub(crate) earlier_report_count: u64,
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(crate) groups: GroupNumbering,
 }
 
 impl Firm {
@@ -82,19 +87,23 @@ impl FirmSessions {
     }
 }
 
-/// Computes `SessionTable::count_firm_reports` in steps, between which the firm gets more reports.
+/// Computes `SessionTable::count_firm_reports` and the counts of the firm's risk groups in steps, between
+/// which the firm gets more reports.
 pub struct FirmReportCounter {
     firm: FirmId,
     /// The first sessions of the firm's list.
     counted_sessions: FxHashSet<SessionId>,
     /// The sum of their last report numbers, modulo 2^64.
     sum: u64,
+    /// Their reports in the current generation.
+    group_totals: GroupCounts,
 }
 
 impl FirmReportCounter {
     /// Creates a counter that has visited no session.
     pub fn new(firm: FirmId) -> Self {
-        Self { firm, counted_sessions: FxHashSet::default(), sum: 0 }
+        let (counted_sessions, sum, group_totals) = Default::default();
+        Self { firm, counted_sessions, sum, group_totals }
     }
 
     /// Returns the firm whose reports are counted.
@@ -103,24 +112,38 @@ impl FirmReportCounter {
     }
 
     /// Must be called for each report of the partition between two steps.
-    pub fn handle_report(&mut self, session: SessionId) {
-        self.sum = self.sum.wrapping_add(self.counted_sessions.contains(&session).into());
+    pub fn handle_report(&mut self, session: SessionId, risk_group: RiskGroupId) {
+        let count = self.counted_sessions.contains(&session).into();
+        self.sum = self.sum.wrapping_add(count);
+        self.group_totals.add_reports(risk_group, count);
     }
 
-    /// Returns the number of the firm's last drop copy, unless `should_yield` ends the step first.
+    /// Returns the number of the firm's last drop copy and its groups' counts, unless `should_yield` ends
+    /// the step first.
     pub fn run_step(
         &mut self,
-        table: &SessionTable,
+        ledger: &Ledger,
         should_yield: impl Fn() -> bool,
-    ) -> Option<u64> {
+    ) -> Option<(u64, GroupCounts)> {
+        let table = &ledger.sessions;
         let get_last_number = |session| table.get_last_report_number(session);
-        Some(self.add_sessions(&table.firms, get_last_number, should_yield)?.max(table.generation))
+        let get_group_total = |session| {
+            (ledger.get_permissions(session).risk_group, table.count_generation_reports(session))
+        };
+        let number =
+            self.add_sessions(&table.firms, get_last_number, get_group_total, should_yield)?;
+        let numbering = ledger.get_group_numbering(self.firm);
+        Some((
+            number.max(table.generation),
+            numbering.remove_shared_reports(self.group_totals.clone()),
+        ))
     }
 
     fn add_sessions(
         &mut self,
         firms: &FirmSessions,
         get_last_number: impl Fn(SessionId) -> u64,
+        get_group_total: impl Fn(SessionId) -> (RiskGroupId, u64),
         should_yield: impl Fn() -> bool,
     ) -> Option<u64> {
         let Some(Firm { sessions, report_offset, .. }) = firms.0.get(&self.firm) else {
@@ -139,6 +162,8 @@ impl FirmReportCounter {
             charge_reductions(2);
             self.counted_sessions.insert(session);
             self.sum = self.sum.wrapping_add(get_last_number(session));
+            let (risk_group, count) = get_group_total(session);
+            self.group_totals.add_reports(risk_group, count);
         }
         Some(self.sum.wrapping_add(*report_offset))
     }
@@ -168,7 +193,7 @@ mod tests {
         let result = (0..100_u32).find_map(|step| {
             for id in (0..200).step_by(step as usize + 1) {
                 numbers[id] += 1;
-                counter.handle_report(SessionId(id as u32));
+                counter.handle_report(SessionId(id as u32), RiskGroupId(1));
             }
             let get_last_number = |session: SessionId| numbers[session.0 as usize];
             let new_session = SessionId(100 + step);
@@ -179,7 +204,12 @@ mod tests {
             }
             let slice_end = lotus_types::get_reduction_count() + 20;
             let should_yield = || lotus_types::get_reduction_count() >= slice_end;
-            let actual = counter.add_sessions(&firms, get_last_number, should_yield)?;
+            let get_group_total = |session| (RiskGroupId(1), get_last_number(session));
+            let actual =
+                counter.add_sessions(&firms, get_last_number, get_group_total, should_yield)?;
+            let expected =
+                firms.get_sessions(firm).iter().copied().map(get_last_number).sum::<u64>();
+            assert_eq!(counter.group_totals.get_count(RiskGroupId(1)), expected);
             Some((step, actual, firms.count_reports(firm, get_last_number)))
         });
 

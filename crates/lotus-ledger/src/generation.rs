@@ -328,6 +328,7 @@ impl Ledger {
         // No stream has reached the second number, so numbers increase whatever the clock says.
         let number =
             start.wall_time_us.max(self.feed_number + self.sessions.get_report_count() + 1);
+        self.record_fork_counts(number);
         let (last_report_numbers, last_copy_numbers) = self.sessions.start_generation(number);
         self.generations.generations.push(Generation {
             start,

@@ -41,6 +41,9 @@ impl Ledger {
         if version >= 5 {
             self.record_first_opening(step.timestamp);
         }
+        if !self.has_group_numbers() && version >= crate::group_counts::GROUP_NUMBERS_VERSION {
+            self.start_group_numbers();
+        }
         self.rules_version = version;
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;

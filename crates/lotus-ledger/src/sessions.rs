@@ -158,6 +158,11 @@ impl SessionTable {
         self.get(session).map_or(0, |record| record.last_report_number)
     }
 
+    /// Returns the number of the session's reports in the current generation.
+    pub(crate) fn count_generation_reports(&self, session: SessionId) -> u64 {
+        self.get_last_report_number(session).saturating_sub(self.generation)
+    }
+
     /// Returns the firm of a session that has a record.
     #[inline]
     pub fn get_firm(&self, session: SessionId) -> FirmId {

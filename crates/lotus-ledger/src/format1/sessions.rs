@@ -80,6 +80,7 @@ impl From<Firm> for firm_sessions::Firm {
             sessions: old.sessions,
             report_offset: old.report_offset,
             earlier_report_count: old.earlier_report_count,
+            ..Self::default()
         }
     }
 }

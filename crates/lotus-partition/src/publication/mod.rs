@@ -11,7 +11,7 @@ pub use drop_copy::{CopySearch, SearchResult};
 pub(crate) use publisher::Publisher;
 
 use crate::history::Ring;
-use lotus_ledger::ItchSessions;
+use lotus_ledger::{GroupCounts, GroupNumbering, ItchSessions};
 use lotus_types::{DropCopy, FeedMessage, FirmId, Fork, PartitionId};
 use rtrb::{Consumer, Producer, RingBuffer};
 use std::cell::{Cell, RefCell};
@@ -40,6 +40,8 @@ pub struct Numbering {
     pub day_start_number: u64,
     /// Oldest first.
     pub forks: Vec<Fork>,
+    /// Only a drop copy has it.
+    pub groups: Option<Box<GroupNumbering>>,
 }
 
 /// A channel's ITCH sessions, and the position of its next message.
@@ -55,6 +57,8 @@ pub enum FeedItem {
     DropCopy(lotus_types::RiskScope, Box<DropCopy>),
     /// Precedes the start of a drop copy, and has the risk groups of its earlier reports.
     Permissions(Box<lotus_ledger::PermissionTable>),
+    /// Precedes the start of a firm's drop copy, and has the counts of its risk groups there.
+    GroupCounts(FirmId, GroupCounts),
     /// All streams are interrupted. After a rebuild, the ring holds the latest native messages.
     Reset(Option<Box<Ring<FeedMessage>>>),
     /// The numbering of the native messages.

@@ -24,10 +24,15 @@ fn describe_stream(ledger: &Ledger, stream: NumberedStream, last_number: u64) ->
         next_number: last_number + 1,
         day_start_number: earlier_count + 1,
         forks: std::iter::successors(find_fork(0), |fork| find_fork(fork.generation)).collect(),
+        groups: None,
     };
     if let NumberedStream::DropCopy(firm) = stream {
         let earlier_count = ledger.sessions.count_earlier_firm_reports(firm);
-        return FeedItem::CopyNumbering(firm, create_numbering(earlier_count));
+        let groups = Some(ledger.get_group_numbering(firm).into());
+        return FeedItem::CopyNumbering(
+            firm,
+            Numbering { groups, ..create_numbering(earlier_count) },
+        );
     }
     let boundary = ledger.trading_day.get_last_boundary();
     FeedItem::Numbering(create_numbering(boundary.map_or(0, |last| last.feed_number)))
@@ -50,6 +55,8 @@ pub(crate) struct Publisher {
     has_itch_readers: bool,
     /// The number of the last drop copy of each firm whose reports are published.
     copy_numbers: FxHashMap<FirmId, u64>,
+    /// Whether the numberings of those firms have the end of the numbers that their groups share.
+    has_group_numbers: bool,
     /// Computes that number for the firm whose publication is starting.
     counter: Option<FirmReportCounter>,
     /// The position of the first report that was not examined.
@@ -95,22 +102,37 @@ impl Publisher {
             // One slice has overrun the ring.
             return false;
         }
+        if self.has_group_numbers != ledger.has_group_numbers() && !self.stop_copies(partition) {
+            return false;
+        }
+        let get_group = |session| ledger.get_permissions(session).risk_group;
         if let Some(counter) = &mut self.counter {
             let new_reports = positions.clone().filter_map(|position| reports.get(position));
-            new_reports.for_each(|routed| counter.handle_report(routed.session));
+            new_reports.for_each(|routed| {
+                counter.handle_report(routed.session, get_group(routed.session))
+            });
         }
         let copies = positions.filter_map(|position| {
             let routed = reports.get(position)?;
             let firm = ledger.sessions.get_firm(routed.session);
             let number = self.copy_numbers.get_mut(&firm)?;
             *number += 1;
-            let risk_group = ledger.get_permissions(routed.session).risk_group;
+            let risk_group = get_group(routed.session);
             Some(FeedItem::DropCopy(
                 RiskScope { firm, risk_group },
                 Box::new(routed.to_drop_copy(*number)),
             ))
         });
         partition.feed_queue.append_items(partition.id, max_count, copies)
+    }
+
+    /// Makes the drop copies start again, with new numberings.
+    #[cold]
+    fn stop_copies(&mut self, partition: &Partition) -> bool {
+        (self.interests, self.counter) = (None, None);
+        let count = self.copy_numbers.len();
+        let items = self.copy_numbers.drain().map(|(firm, _)| FeedItem::CopiesStopped(firm));
+        partition.feed_queue.append_items(partition.id, count, items)
     }
 
     /// A session's end must become visible together with the ITCH messages that follow it.
@@ -181,13 +203,15 @@ impl Publisher {
             interests.firms.contains(&firm) || append_item(FeedItem::CopiesStopped(firm)).is_none()
         });
         self.counter.take_if(|counter| !interests.firms.contains(&counter.get_firm()));
+        self.has_group_numbers = ledger.has_group_numbers();
         let starting_firm = self.counter.as_ref().map(FirmReportCounter::get_firm);
         for &firm in starting_firm.iter().chain(&interests.firms) {
             if let Entry::Vacant(entry) = self.copy_numbers.entry(firm) {
                 (!system.should_yield()).then_some(())?;
                 charge_reductions(4);
                 let counter = self.counter.get_or_insert_with(|| FirmReportCounter::new(firm));
-                let last_number = counter.run_step(&ledger.sessions, || system.should_yield())?;
+                let (last_number, counts) = counter.run_step(ledger, || system.should_yield())?;
+                append_item(FeedItem::GroupCounts(firm, counts))?;
                 append_item(FeedItem::Permissions(ledger.get_permission_table().clone().into()))?;
                 append_item(describe_stream(ledger, NumberedStream::DropCopy(firm), last_number))?;
                 self.counter = None;

@@ -50,19 +50,14 @@ fn confines_a_sponsored_client_to_its_roles_and_its_risk_group() {
     venue.assert_output(&format!("order kill-switch release {client}"), 3, "do not permit");
     venue.assert_output(&format!("order new buy AAPL 1 99 {client}"), 3, "kill switch");
 
-    let secret = lotus_config::read_secret(&venue.directory.path().join("8.secret")).unwrap();
-    let addresses = venue.cluster.get_config().list_feed_addresses();
-    let options = SubscriberOptions::new(addresses, Credentials { session: SessionId(8), secret });
-    let options = SubscriberOptions { is_drop_copy: true, ..options };
-    let mut subscriber = Subscriber::connect(options, TIMEOUT).unwrap();
-    subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Number(1)).unwrap();
+    let mut subscriber = subscribe_as_client(&venue, &venue.cluster, Start::Number(1));
     let copies = std::iter::repeat_with(|| receive_copy(&mut subscriber));
     let copies = copies.inspect(|copy| assert_eq!(copy.session, SessionId(8)));
     let is_last =
         |kind| matches!(kind, ReportKind::Rejected { reason: RejectReason::KillSwitch, .. });
     let numbers =
         Vec::from_iter(copies.take_while(|it| !is_last(it.report.kind)).map(|it| it.number));
-    assert_eq!(numbers[..3], [3, 4, 5]);
+    assert_eq!(numbers[..3], [1, 2, 3]);
 
     venue.run_command("admin set-roles 8 risk", 0);
     venue.assert_output(&format!("order new buy AAPL 1 99 {client}"), 3, "do not permit");
@@ -158,22 +153,79 @@ fn serves_a_snapshot_after_a_drop_copy_login_only_with_the_role_market_data() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the number counts the reports of other groups")]
-fn known_issue_risk_group_sees_firm_report_count() {
-    let venue = Venue::start();
-    let client = venue.add_client_login(8, "--risk-group 1");
-    for login in ["", "", &client] {
-        venue.run_command(&format!("order new buy AAPL 10 99 {login} {RETRIES}"), 0);
-    }
+/// Subscribes as the login 8 of `cluster`, whose secret is in `venue`.
+fn subscribe_as_client(venue: &Venue, cluster: &LocalCluster, start: Start) -> Subscriber {
     let secret = lotus_config::read_secret(&venue.directory.path().join("8.secret")).unwrap();
-    let addresses = venue.cluster.get_config().list_feed_addresses();
+    let addresses = cluster.get_config().list_feed_addresses();
     let options = SubscriberOptions::new(addresses, Credentials { session: SessionId(8), secret });
     let options = SubscriberOptions { is_drop_copy: true, ..options };
     let mut subscriber = Subscriber::connect(options, TIMEOUT).unwrap();
+    subscriber
+        .subscribe(SYMBOL.get_partition(cluster.get_config().partition_count), start)
+        .unwrap();
+    subscriber
+}
 
-    subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Number(1)).unwrap();
+fn receive_numbers<const COUNT: usize>(subscriber: &mut Subscriber) -> [u64; COUNT] {
+    [(); COUNT].map(|()| receive_copy(subscriber).number)
+}
 
-    let number = receive_copy(&mut subscriber).number;
-    assert_eq!(number, 1, "the number counts the reports of other groups");
+#[test]
+fn numbers_a_groups_drop_copy_without_the_rest_of_its_firm_across_days_and_a_restore() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [backup, restored] = ["backup", "restored"].map(|name| output_directory.path().join(name));
+    let clients = [8, 9].map(|id| venue.add_client_login(id, "--risk-group 1"));
+    let submit_orders = |directory: &std::path::Path| {
+        for login in ["", "", &clients[0], "", &clients[1], ""] {
+            run_lotus(
+                &format!("order new buy AAPL 10 99 --tif gtc {login} {RETRIES}"),
+                directory,
+                0,
+            );
+        }
+    };
+    submit_orders(venue.directory.path());
+    venue.run_operator_command("admin end-day", 0);
+    venue.run_operator_command("admin phase continuous", 0);
+    submit_orders(venue.directory.path());
+
+    let subscribe = |start| subscribe_as_client(&venue, &venue.cluster, start);
+    assert_eq!(receive_numbers(&mut subscribe(Start::Number(1))), [1, 2, 3, 4]);
+    assert_eq!(receive_numbers(&mut subscribe(Start::Number(2))), [2, 3, 4]);
+    assert_eq!(receive_numbers(&mut subscribe(Start::TradingDay)), [3, 4]);
+
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.cluster.stop().unwrap();
+    let restore = format!("restore --from {} --unconfirmed-logins keep", backup.display());
+    run_lotus(&restore, &restored, 0);
+    let cluster = LocalCluster::open(&restored).unwrap().with_executable(crate::common::LOTUS);
+    cluster.start().unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus("admin phase continuous", &restored, 0);
+    submit_orders(&restored);
+    let [last, first, second] =
+        receive_numbers(&mut subscribe_as_client(&venue, &cluster, Start::Number(4)));
+    assert_eq!([last, second], [4, first + 1]);
+}
+
+#[test]
+fn continues_a_groups_numbers_from_its_firms_at_the_finalization() {
+    let venue = Venue::start_before_finalization(|_| {});
+    let client = venue.add_client_login(8, "--risk-group 1");
+    let submit_orders = || {
+        for login in ["", &client, ""] {
+            venue.run_command(&format!("order new buy AAPL 10 99 {login} {RETRIES}"), 0);
+        }
+    };
+    submit_orders();
+    let mut subscriber = subscribe_as_client(&venue, &venue.cluster, Start::Number(1));
+    assert_eq!(receive_numbers(&mut subscriber), [2]);
+
+    venue.run_operator_command("admin upgrade finalize", 0);
+    submit_orders();
+    submit_orders();
+
+    assert_eq!(receive_numbers(&mut subscriber), [4, 5]);
+    let mut subscriber = subscribe_as_client(&venue, &venue.cluster, Start::Number(1));
+    assert_eq!(receive_numbers(&mut subscriber), [2, 4, 5]);
 }

@@ -41,6 +41,26 @@ impl Venue {
         symbols: &[Symbol],
         adjust_settings: impl FnOnce(&mut Settings),
     ) -> Self {
+        let (cluster, directory) = Self::create_cluster(login_count, symbols, adjust_settings);
+        Self::start_cluster(cluster, directory)
+    }
+
+    /// Like [`start`](Self::start), with the cluster version of the previous release.
+    pub fn start_before_finalization(adjust_settings: impl FnOnce(&mut Settings)) -> Self {
+        let (cluster, directory) = Self::create_cluster(SESSION_COUNT, &[SYMBOL], adjust_settings);
+        let path = cluster.get_config().path.clone();
+        drop(cluster);
+        let [old, new] =
+            [MIN_CLUSTER_VERSION, MAX_CLUSTER_VERSION].map(|it| format!("initial_version = {it}"));
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&new, &old)).unwrap();
+        Self::open(directory)
+    }
+
+    fn create_cluster(
+        login_count: u32,
+        symbols: &[Symbol],
+        adjust_settings: impl FnOnce(&mut Settings),
+    ) -> (LocalCluster, TempDir) {
         let create_login = |id| Login {
             session: SessionId(id),
             firm: FirmId(id),
@@ -65,8 +85,7 @@ impl Venue {
             },
         };
         let directory = tempfile::tempdir().unwrap();
-        let cluster = LocalCluster::create(directory.path(), &options).unwrap();
-        Self::start_cluster(cluster, directory)
+        (LocalCluster::create(directory.path(), &options).unwrap(), directory)
     }
 
     /// Starts the stopped cluster in `directory`, and waits until it trades.
