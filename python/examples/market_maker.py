@@ -36,8 +36,11 @@ from lotus_exchange.messages import (
     Executed,
     FeedExecuted,
     FeedUncrossed,
+    Invalid,
     MassCanceled,
+    MassQuoteApplied,
     QuoteProtectionState,
+    Rejected,
     RejectReason,
     ReplayComplete,
     ReportsExpired,
@@ -53,6 +56,7 @@ MAX_INVENTORY_LOTS = 500
 PROTECTION_WINDOW_MS = 1000
 PROTECTION_FILL_COUNT = 10
 PROTECTION_PAUSE = 2
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 SIZE_REJECT_REASONS = (RejectReason.INVALID_PRICE, RejectReason.INVALID_QUANTITY)
 
 
@@ -63,6 +67,8 @@ class Series:
     fair_price: int
     instrument: SnapshotInstrument | None = None
     inventory: int = 0
+    last_entry: MassQuoteEntry | None = None
+    """The last entry that the venue has applied. Its quotes may still rest."""
 
     def create_entry(self) -> MassQuoteEntry:
         """Returns the quotes. Each full quote of inventory lowers both sides by a tick."""
@@ -70,21 +76,49 @@ class Series:
         tick_size, lot_size = self.instrument.tick_size, self.instrument.lot_size
         quantity, limit = QUOTE_LOTS * lot_size, MAX_INVENTORY_LOTS * lot_size
         middle_ticks = self.fair_price // tick_size - round(self.inventory / quantity)
+        last = self.last_entry
+        last_bid, last_offer = (last.bid_quantity, last.offer_quantity) if last else (0, 0)
         return MassQuoteEntry(
             symbol=self.instrument.symbol,
             bid_price=max(middle_ticks - HALF_SPREAD_TICKS, 1) * tick_size,
-            bid_quantity=quantity if quantity + self.inventory <= limit else 0,
+            bid_quantity=select_quantity(limit - self.inventory, last_bid, lot_size),
             offer_price=max(middle_ticks + HALF_SPREAD_TICKS, 2) * tick_size,
-            offer_quantity=quantity if quantity - self.inventory <= limit else 0,
+            offer_quantity=select_quantity(limit + self.inventory, last_offer, lot_size),
         )
+
+
+def select_quantity(allowance: int, resting_quantity: int, lot_size: int) -> int:
+    """Returns the size of a side that may trade `allowance` more.
+
+    The old quote can trade until the new one replaces it, so the allowance must cover both.
+    """
+    quantity = min(allowance - resting_quantity, allowance // 2)
+    return max(0, min(quantity // lot_size, QUOTE_LOTS)) * lot_size
 
 
 async def repeat_request(
     send_request: Callable[[], Awaitable[list[Outcome]]], success_class: type
 ) -> None:
-    """Repeats a request until every partition has applied it."""
-    while not all(isinstance(outcome, success_class) for outcome in await send_request()):
+    """Repeats a request until every partition has applied it. A rejection is permanent."""
+    while failures := [it for it in await send_request() if not isinstance(it, success_class)]:
+        for failure in failures:
+            if isinstance(failure, Invalid | Rejected):
+                raise LotusError(f"no {success_class.__name__}: {failure.reason.name}")
         await asyncio.sleep(QUOTE_INTERVAL)
+
+
+def catch_first_signal() -> asyncio.Event:
+    """Returns an event that the next SIGINT or SIGTERM sets. A further one ends the process."""
+    loop, event = asyncio.get_running_loop(), asyncio.Event()
+
+    def handle_signal() -> None:
+        event.set()
+        for signal_number in STOP_SIGNALS:
+            loop.remove_signal_handler(signal_number)
+
+    for signal_number in STOP_SIGNALS:
+        loop.add_signal_handler(signal_number, handle_signal)
+    return event
 
 
 class MarketMaker:
@@ -150,16 +184,22 @@ class MarketMaker:
                 case TradeBroken() if series := self.series.get(event.symbol):
                     series.inventory -= event.quantity * (1 if event.side is Side.BUY else -1)
 
-    async def quote_until(self, stop: asyncio.Event) -> None:
-        """Quotes until `stop` is set, starting and ending without quotes."""
+    async def quote_until_signal(self) -> None:
+        """Quotes until SIGINT or SIGTERM, starting and ending without quotes."""
         await repeat_request(self.session.cancel_quotes, MassCanceled)
         await repeat_request(self.set_limits, QuoteProtectionState)
         await self.replay_complete.wait()
+        stop = catch_first_signal()
         while not stop.is_set():
             await asyncio.sleep(QUOTE_INTERVAL)
             entries = [series.create_entry() for series in self.series.values()]
             results = await self.session.send_quotes(entries)
+            applied = (it for it in results if isinstance(it.outcome, MassQuoteApplied))
+            for entry in (entry for result in applied for entry in result.entries):
+                self.series[entry.symbol].last_entry = entry
             rejections = {it.reason: it.symbol for result in results for it in result.rejections}
+            if symbol := rejections.get(RejectReason.NOT_PERMITTED):
+                raise LotusError(f"the login may not quote {symbol}")
             if any(reason in rejections for reason in SIZE_REJECT_REASONS):
                 self.sizes_outdated.set()
             if symbol := rejections.get(RejectReason.QUOTE_PROTECTION):
@@ -221,13 +261,11 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
     symbols, prices = arguments.pairs[::2], map(parse_price, arguments.pairs[1::2])
     fair_prices = dict(zip(symbols, prices, strict=True))
     async with FeedSubscriber(feed_options, symbols) as feed, Session(order_options) as session:
-        maker, stop = MarketMaker(session, fair_prices), asyncio.Event()
+        maker = MarketMaker(session, fair_prices)
         await maker.receive_instruments(feed)
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         reports = maker.follow_reports(arguments.expired_inventory)
         sizes = maker.follow_sizes(feed_options)
-        coroutines = (maker.follow_trades(feed), reports, sizes, maker.quote_until(stop))
+        coroutines = (maker.follow_trades(feed), reports, sizes, maker.quote_until_signal())
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:

@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from conftest import SETTINGS, Venue
+from conftest import SETTINGS, TIMEOUT, Venue
 
 from lotus_exchange import (
     BID_QUOTE_ID,
@@ -394,6 +394,14 @@ async def test_market_maker_follows_a_change_of_the_tick_size(venue):
         await asyncio.to_thread(venue.run_command, *arguments)
         await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
         await follow_book(feed, has_quotes(PRICE - 15 * TICK, PRICE + 35 * TICK))
+
+
+async def test_market_maker_exits_if_its_login_may_not_set_quote_limits(tmp_path):
+    venue = Venue(tmp_path / "cluster")
+    with venue.run_cluster("--nodes=3", "--partitions=1", *(f"--set={text}" for text in SETTINGS)):
+        venue.run_command("admin", "set-roles", "1", "trade,market-data")
+        async with run_market_maker(venue) as maker:
+            assert await asyncio.wait_for(maker.wait(), TIMEOUT) == 1
 
 
 @asynccontextmanager

@@ -27,6 +27,7 @@ from lotus_exchange import (
     messages,
 )
 from lotus_exchange.codec import encode_message
+from lotus_exchange.fields import Layout
 
 
 class RecordingGateway(MockGateway):
@@ -91,6 +92,33 @@ async def test_sends_a_cancel_after_its_held_order():
 
         await order
         assert gateway.list_request_classes() == [messages.NewOrder, messages.Cancel]
+
+
+async def test_encodes_no_quote_entry_within_the_lifetime_of_its_request(monkeypatch):
+    encode_block, encoding_times = Layout.encode_block, []
+
+    def record_encoding(layout, block):
+        if isinstance(block, messages.MassQuoteEntry):
+            encoding_times.append(time.monotonic_ns())
+        return encode_block(layout, block)
+
+    monkeypatch.setattr(Layout, "encode_block", record_encoding)
+    entry = messages.MassQuoteEntry(
+        symbol="AAPL", bid_price=1, bid_quantity=1, offer_price=2, offer_quantity=1
+    )
+    async with start_session() as (gateway, session):
+        # The lifetime starts before this conversion.
+        start_times = []
+        monkeypatch.setattr(
+            type(session._clock),
+            "convert_expiry",
+            lambda *_: start_times.append(time.monotonic_ns()) or 1,
+        )
+
+        await session.send_quotes([entry] * 600)
+
+        assert [len(request.entries) for request in gateway.requests] == [256, 256, 88]
+        assert max(encoding_times) <= min(start_times)
 
 
 async def test_sends_held_requests_with_the_ids_of_the_new_connection():

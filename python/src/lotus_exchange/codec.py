@@ -1,12 +1,20 @@
 """Encodes and decodes frames. The layouts come from the generated message classes."""
 
 import struct
+from collections.abc import Iterable
 from io import BytesIO
 from typing import get_args
 
 from .errors import ProtocolError
 from .fields import Layout
-from .messages import PROTOCOL_VERSION, SCHEMA_ID, ClientMessage, ServerMessage
+from .messages import (
+    PROTOCOL_VERSION,
+    SCHEMA_ID,
+    ClientMessage,
+    MassQuote,
+    MassQuoteEntry,
+    ServerMessage,
+)
 
 Message = ClientMessage | ServerMessage
 
@@ -17,6 +25,17 @@ _MAX_FRAME_LENGTH = 32768
 _LAYOUTS = {message_class.TEMPLATE_ID: Layout(message_class) for message_class in get_args(Message)}
 
 
+class EncodedEntries(tuple[MassQuoteEntry, ...]):
+    """The entries of a mass quote with their bytes, so that encoding it later takes no time."""
+
+    def __init__(self, _: Iterable[MassQuoteEntry]) -> None:
+        self.blocks = _encode_blocks(_LAYOUTS[MassQuote.TEMPLATE_ID].groups["entries"], self)
+
+
+def _encode_blocks(layout: Layout, entries: Iterable[object]) -> bytes:
+    return b"".join(map(layout.encode_block, entries))
+
+
 def encode_message(message: Message) -> bytes:
     """Returns the frame of `message`. Raises `ValueError` if a value does not fit its field."""
     layout = _LAYOUTS[message.TEMPLATE_ID]
@@ -24,7 +43,8 @@ def encode_message(message: Message) -> bytes:
     for name, entry_layout in layout.groups.items():
         entries = getattr(message, name)
         body += _GROUP_HEADER.pack(entry_layout.struct.size, len(entries))
-        body += b"".join(map(entry_layout.encode_block, entries))
+        is_encoded = isinstance(entries, EncodedEntries)
+        body += entries.blocks if is_encoded else _encode_blocks(entry_layout, entries)
     for name in layout.text_names:
         text = getattr(message, name).encode()
         body += _LENGTH.pack(len(text)) + text

@@ -5,7 +5,7 @@ import datetime
 import time
 from collections.abc import Iterable
 
-from .codec import encode_message
+from .codec import EncodedEntries
 from .errors import LotusError
 from .events import Outcome
 from .failover import FailoverSession
@@ -198,10 +198,9 @@ class Session(FailoverSession):
         A quantity is the open one, and 0 removes that side. No quote trades on entry.
         """
         await self._list_wildcards()
-        parts = list(split_entries(entries, self._ledger.get_partition))
-        for part in parts[1:]:
-            # An invalid value must fail the call before any part is sent.
-            encode_message(MassQuote(request_id=0, expiry=0, entries=part))
+        # An invalid value fails the call before any part is sent, and no part spends its lifetime
+        # waiting for the encoding of the others.
+        parts = list(map(EncodedEntries, split_entries(entries, self._ledger.get_partition)))
         requests = self._submit_batch(MassQuote, [{"entries": part} for part in parts])
         return await asyncio.gather(*map(self._receive_quote_result, parts, requests))
 

@@ -130,7 +130,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(mass_cancel::print_result(action, result, arguments.json));
     };
 
-    let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
+    let order_id = list_order_ids(action)[0];
     let print = |(text, mut value): (String, Value)| {
         value["symbol"] = symbol.to_string().into();
         let line = if arguments.json {
@@ -171,12 +171,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Err(error @ ClientError::InDoubt { .. }) => {
             let cause = format!("{:#}", anyhow::Error::from(error));
-            (describe_failure("unknown", order_id, "InDoubt", &cause), EXIT_UNKNOWN)
+            for order_id in list_order_ids(action) {
+                print(describe_failure("unknown", order_id, "InDoubt", &cause));
+            }
+            return Ok(ExitCode::from(EXIT_UNKNOWN));
         }
         Err(error) => return Err(error.into()),
     };
     print(description);
     Ok(ExitCode::from(status))
+}
+
+/// Returns the ids under which `action` can leave an order in the book.
+fn list_order_ids(action: Action) -> Vec<OrderId> {
+    match action {
+        Action::MassQuote { .. } => vec![OrderId::BID_QUOTE, OrderId::OFFER_QUOTE],
+        _ => vec![action.get_created_order_id().unwrap_or(action.get_order_id())],
+    }
 }
 
 /// The request has been sent, so the exit status must give its outcome even if output fails.
@@ -229,4 +240,16 @@ fn print_fills(
     }
     anyhow::ensure!(can_rest, "order {order_id} had no last report within {wait:?}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_both_sides_of_a_quote_whose_outcome_is_unknown() {
+        let actual = list_order_ids(Action::create_mass_quote(&[]));
+
+        assert_eq!(actual, [OrderId::BID_QUOTE, OrderId::OFFER_QUOTE]);
+    }
 }
