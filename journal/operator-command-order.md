@@ -29,5 +29,5 @@ by the operators' clocks, in each node's memory. Four fixes later, a clock that 
 
 ## Limits
 
-A command starts when its read returns. One that completes during that read counts as earlier; the two are concurrent, and only a clock could order them.
+The read can be delayed, so a command [drops the ids that the nodes have received since its start](bugs/release_undoes_concurrent_halt.md).
 Two concurrent phases can each win in some partitions. Both commands then fail, and repeating one completes it.

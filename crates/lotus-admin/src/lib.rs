@@ -4,6 +4,7 @@
 mod admin;
 mod backup;
 mod broadcast;
+mod command_ids;
 mod copies;
 mod cpus;
 mod create;
@@ -39,6 +40,7 @@ pub use admin::{AdminClient, BINARY_MEDIA_TYPE, SiteLink};
 pub use backup::{
     BackupRequest, StandbyOptions, back_up_cluster, create_standby_site, read_json, restore_cluster,
 };
+pub use command_ids::{CommandAges, CommandReceipts, fetch_command_ids};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;
@@ -66,8 +68,7 @@ pub use nodes::{
 };
 pub use ports::reserve_addresses;
 pub use protection::{
-    OperatorRequest, execute_operator_action, execute_started_action, fetch_command_ids,
-    fetch_firm_risks,
+    OperatorRequest, execute_operator_action, execute_started_action, fetch_firm_risks,
 };
 pub use recovery::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse, start_recovery};
 pub use reference::{

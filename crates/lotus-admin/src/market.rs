@@ -95,9 +95,10 @@ pub fn select_day_to_end(config: &ClusterConfig, timeout: Duration) -> Result<u3
     let observed_ids = fetch_command_ids(config, Some(CommandSubject::Phase))?;
     let statuses = wait_for_market_status(config, timeout)
         .context("cannot read the day number, so nothing was changed")?;
-    let current_ids = fetch_command_ids(config, Some(CommandSubject::Phase))?;
+    let (current_ids, later_ids) =
+        crate::command_ids::fetch_ordered_ids(config, CommandSubject::Phase)?;
     ensure!(
-        current_ids.is_subset(&observed_ids),
+        current_ids.is_subset(&observed_ids) && later_ids.is_subset(&observed_ids),
         "nothing was changed: {}",
         MarketError::Superseded
     );
@@ -130,13 +131,13 @@ pub fn execute_market_request(
     request: MarketRequest,
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
+    let observed_ids = fetch_command_ids(config, request.get_subject())?;
     check_primary(config)?;
     let mut pending: Vec<_> = match request.get_symbol() {
         Some(symbol) => vec![symbol.get_partition(config.partition_count).0],
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
-    let observed_ids = fetch_command_ids(config, request.get_subject())?;
     let day_number = match request {
         MarketRequest::SetPhase { phase } => {
             select_phase_day(&fetch_market_status(config)?, phase)?

@@ -1,14 +1,14 @@
 //! The operator's kill switch and mass cancel, across a whole cluster.
 
-use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes};
 use crate::standby::retry_on_primary;
+use crate::{AdminClient, fetch_command_ids};
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
 use lotus_partition::MarketError;
-use lotus_types::{CommandIds, CommandSubject, FirmId, OperatorAction, PartitionId};
+use lotus_types::{CommandIds, FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,19 +24,6 @@ pub struct OperatorRequest {
     pub partitions: Vec<u16>,
     /// What [`fetch_command_ids`] returned at the start of the command.
     pub observed_ids: CommandIds,
-}
-
-/// Returns the ids of the commands for `subject` that any node has. A command reads them once, before
-/// anything else, and overrides only those. A missed id can only cause a refusal.
-pub fn fetch_command_ids(
-    config: &ClusterConfig,
-    subject: Option<CommandSubject>,
-) -> Result<CommandIds> {
-    let Some(subject) = subject else { return Ok(CommandIds::new()) };
-    let answers = call_all_nodes::<CommandIds>(config, 2 * NODE_TIMEOUT, |client| {
-        client.post_json("/command-ids", &subject)
-    });
-    Ok(answers.context("nothing was changed")?.into_values().flatten().collect())
 }
 
 /// Merges the answers of all nodes until each of `partitions` has given one. `call` gets those
@@ -69,13 +56,9 @@ pub fn execute_operator_action(
     action: OperatorAction,
     timeout: Duration,
 ) -> Result<u64> {
+    let observed_ids = fetch_command_ids(config, action.get_subject())?;
     crate::standby::check_primary(config)?;
-    execute_started_action(
-        config,
-        action,
-        &fetch_command_ids(config, action.get_subject())?,
-        timeout,
-    )
+    execute_started_action(config, action, &observed_ids, timeout)
 }
 
 /// Like [`execute_operator_action`], for a command that has already read its `observed_ids`.

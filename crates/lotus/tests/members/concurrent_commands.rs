@@ -10,8 +10,8 @@ use lotus_testing::wait_until;
 use lotus_types::{FirmId, OperatorAction};
 use std::fs;
 use std::process::{Child, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 /// Withholds the requests of `execute` to `path` until `later_command` has exited.
 fn execute_around_command(
@@ -102,6 +102,43 @@ fn keeps_a_halt_of_all_or_a_close_that_is_made_while_its_opposite_waits() {
 }
 
 #[test]
+fn keeps_a_restriction_that_is_made_while_the_first_read_of_a_release_is_delayed() {
+    let venue = Venue::start();
+    let release = OperatorAction::KillSwitch { firm: FirmId(0), is_engaged: false };
+    let resume = MarketRequest::ResumeAll { auction_ms: Some(0) };
+    for (command, expected) in [("kill-switch engage 0", "kill switch"), ("halt --all", "halted")] {
+        let (mut config, gate) = (venue.cluster.get_config().clone(), Arc::new(Mutex::new(())));
+        let (has_started, gate_guard) = (Arc::new(AtomicBool::new(false)), gate.lock().unwrap());
+        for node in &mut config.nodes {
+            let (has_started, gate) = (has_started.clone(), gate.clone());
+            node.admin_address = start_proxy(node.admin_address, move |line| {
+                if line.contains("/command-ids") {
+                    has_started.store(true, SeqCst);
+                    drop(gate.lock());
+                }
+                None
+            });
+        }
+
+        let result = std::thread::scope(|scope| {
+            let earlier_command = scope.spawn(|| match expected {
+                "halted" => execute_market_request(&config, resume, TIMEOUT).map(drop),
+                _ => execute_operator_action(&config, release, TIMEOUT).map(drop),
+            });
+            wait_until(|| has_started.load(SeqCst));
+            venue.run_command(&format!("admin {command}"), 0);
+            drop(gate_guard);
+            earlier_command.join().unwrap()
+        });
+
+        assert!(result.is_err(), "the release has undone `{command}`");
+        let session = usize::from(expected == "halted");
+        let order = format!("order new buy AAPL 1 100 --session {session} {RETRIES}");
+        venue.assert_output(&order, 3, expected);
+    }
+}
+
+#[test]
 fn logs_no_change_of_the_phase_for_an_end_of_day() {
     let venue = Venue::start();
     let read_log = |node| fs::read_to_string(venue.cluster.get_log_file(node)).unwrap();
@@ -151,7 +188,7 @@ fn reverses_no_command_that_completes_during_its_first_read() {
         let other_directory = tempfile::tempdir().unwrap();
         let files = venue.cluster.get_config().collect_files().unwrap();
         lotus_config::write_cluster_files(other_directory.path(), &files).unwrap();
-        let stall = Arc::new(std::sync::Mutex::new(()));
+        let stall = Arc::new(Mutex::new(()));
         let stall_guard = stall.lock().unwrap();
         for node in 0..3 {
             let (has_read, stall) = (has_read.clone(), stall.clone());

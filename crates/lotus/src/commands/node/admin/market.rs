@@ -32,7 +32,8 @@ async fn submit_request(
     Json(request): Json<MarketRequest>,
 ) -> Answer<MarketResponse> {
     tracing::info!(?request, "an operator sent a market request");
-    run_market_pass(&api, Some(request), MarketPass::new(getrandom::u64().ok())).await.map(Json)
+    let command_id = getrandom::u64().ok().inspect(|&id| api.lock_receipts().record_request(id));
+    run_market_pass(&api, Some(request), MarketPass::new(command_id)).await.map(Json)
 }
 
 async fn submit_command(
@@ -42,6 +43,7 @@ async fn submit_command(
     let MarketSubmission { command_id, request, confirmed_partitions, day_number, observed_ids } =
         submission;
     tracing::info!(?request, command_id, "an operator sent a market request");
+    api.lock_receipts().record_request(command_id);
     let mut pass = MarketPass::new(Some(command_id));
     pass.observed_ids = Some(observed_ids);
     (pass.confirmed_partitions, pass.day_number) = (confirmed_partitions, day_number);

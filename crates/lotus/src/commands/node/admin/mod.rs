@@ -51,6 +51,7 @@ type Answer<T> = Result<axum::Json<T>, ApiError>;
 struct Api {
     allows_faults: bool,
     archive_directory: Option<std::path::PathBuf>,
+    command_receipts: std::sync::Arc<std::sync::Mutex<lotus_admin::CommandReceipts>>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
     is_disk_probe_late: std::sync::Arc<std::sync::atomic::AtomicBool>,
     requests: mpsc::Sender<SchedulerRequest>,
@@ -119,6 +120,7 @@ pub(super) fn start_server(
     let api = Api {
         allows_faults,
         archive_directory: super::options::get_archive_directory(config),
+        command_receipts: Default::default(),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
         is_disk_probe_late: Default::default(),
         requests,

@@ -1,22 +1,34 @@
-//! `POST /operator-commands`, `POST /command-ids` and `GET /firm-risks`.
+//! `POST /operator-commands`, `POST /command-ids`, `GET /command-ages` and `GET /firm-risks`.
 
 use super::{Answer, Api};
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::OperatorRequest;
+use lotus_admin::{CommandAges, CommandReceipts, OperatorRequest};
 use lotus_ledger::FirmRisk;
 use lotus_node::RestrictionStatus;
 use lotus_types::{CommandIds, CommandSubject, FirmId, PartitionId, RestrictionScope};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::{MutexGuard, PoisonError};
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/operator-commands", post(poll_command))
         .route("/command-ids", post(list_command_ids))
+        .route("/command-ages", get(list_command_ages))
         .route("/restrictions", post(list_restrictions))
         .route("/firm-risks", get(list_firm_risks))
+}
+
+impl Api {
+    pub(super) fn lock_receipts(&self) -> MutexGuard<'_, CommandReceipts> {
+        self.command_receipts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn list_command_ages(State(api): State<Api>) -> Json<CommandAges> {
+    Json(api.lock_receipts().list_ages())
 }
 
 async fn poll_command(
@@ -24,6 +36,7 @@ async fn poll_command(
     Json(OperatorRequest { command, partitions, observed_ids }): Json<OperatorRequest>,
 ) -> Answer<Option<BTreeMap<PartitionId, u64>>> {
     tracing::info!(?command, "an operator sent a command");
+    api.lock_receipts().record_request(command.command_id);
     let results = api.execute_on_shards(move |_, node| {
         node.poll_operator_command(command, &observed_ids, |id| partitions.contains(&id.0)).ok()
     });
