@@ -7,4 +7,6 @@
   - Refusing the whole mass quote with `InsufficientCredit` leaves the old quotes in the book, and a firm near its limit could not move them.
   - A new `RejectReason` must not be sent to programs of protocol 3.
   - A flag that is appended to `QuoteRejected` is compatible, and is the remaining option for quotes. It needs both libraries, FIX and the recorded output to carry it, and does not help stops or auctions.
-- **Test.** None passes.
+  - The leader could refuse a mass quote once, until a round of requests has shown what credit exists. The maker's old quotes in up to 256 instruments would then rest for two more commits, at prices that it has
+    tried to change. A rejected side is removed at once, which costs it less.
+- **Test.** `tests/known-issues/admitted/credit_cancels_covered_order.py`, which is expected to fail.

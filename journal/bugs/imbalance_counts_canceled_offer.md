@@ -14,6 +14,9 @@ Status: open
   raise a sale's value by the width of its collar, which the rule book states. An index of the offers by their highest allowed price would have kept the
   old rule, at a cost for every order.
 - **Test:** `uncrosses_at_the_indicated_price_and_quantity_from_rules_version_4` in `lotus-ledger`.
-- **What remains:** the uncross cancels an order that its firm's *credit limit* does not cover at the auction price, and the indication still counts it. The known-issue script
-  `imbalance_counts_canceled_offer.py` shows that. Valuing the offers at each indication has the cost above, and is not sufficient: an order in another instrument can use the credit
-  between the last indication and the uncross, with this book unchanged. Only reserving credit at the highest possible price would be, which has no bound without a collar.
+- **What remains:** the uncross cancels an order that its firm's credit limit does not cover at the auction price, and from rules version 5 [again one above `max_order_notional`](auction_sale_exceeds_order_notional.md).
+  It then publishes the indicative price of the remaining orders, so the last one on the feed is that of the trades. But members cannot react to it, and the earlier ones count the order.
+  - Valuing the offers at each indication has the cost above, and is not sufficient: an order in another instrument can use the credit between the last indication and the uncross, with this book unchanged.
+    Only reserving credit at the highest possible price would be, which has no bound without a collar.
+  - Extending the auction after such a cancel would give members time. But any firm could then delay an opening or a close by two minutes, at no risk, with a low limit of its own. The end of the day allows no extension.
+  - `known_issue_imbalance_counts_canceled_offer` in `crates/lotus-ledger/src/tests/auction_prices.rs` compares the last indication before the uncross, and is expected to fail.

@@ -7,3 +7,5 @@ Status: open
 - **Cause.** ITCH can break only a whole `Q`, so a new `Q` carries the rest of the auction's volume. It looks like a new trade.
 - **Fix.** Open. One `Q` for each trade, or printable `C` messages, would need no correction. Either changes every auction for readers that expect its volume in one `Q`, and neither was built.
 - **Test.** The known-issue script `itch_break_resets_last_price.py`.
+- **Also rejected.** A trade of no shares at the last price after the new `Q` is a trade that never happened, and as a `Q` it would replace the auction's price. Breaking the last trade and sending it again changes the
+  match number of a trade that stands. The native feed has no such correction.

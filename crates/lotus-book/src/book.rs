@@ -230,7 +230,15 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let is_reduction =
             order.is_reduced_by(price, total_quantity) && !self.store.pool.rules.is_format_1;
         let keeps_price = is_reduction && price == order.price;
-        self.validate_order(new_key, Some(price).filter(|_| !keeps_price), total_quantity)?;
+        // A quote states its open quantity, and its fills can predate such a change too.
+        let mut quantity = total_quantity;
+        if order.executed_quantity.0 > 0
+            && order.order_id.is_quote()
+            && self.store.pool.rules_version >= 5
+        {
+            quantity.0 = quantity.0.saturating_sub(order.executed_quantity.0);
+        }
+        self.validate_order(new_key, Some(price).filter(|_| !keeps_price), quantity)?;
         Ok(is_reduction)
     }
 

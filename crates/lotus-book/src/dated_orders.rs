@@ -17,6 +17,17 @@ pub(crate) struct DatedOrders {
 }
 
 impl OrderPool {
+    /// Returns whether any book has a good-till-date order.
+    #[inline(always)]
+    pub fn has_dated_orders(&self) -> bool {
+        !self.dated_orders.groups.is_empty()
+    }
+
+    /// Returns the earliest expire date of any book's orders.
+    pub fn find_first_expire_date(&self) -> Option<BusinessDate> {
+        self.dated_orders.groups.first().map(|&(date, _)| date)
+    }
+
     /// Returns each expire date of each book's orders, the earliest first.
     pub fn iterate_expire_dates(&self) -> impl Iterator<Item = (BusinessDate, BookIndex)> {
         self.dated_orders.groups.iter().copied().inspect(|_| charge_reductions(1))

@@ -216,6 +216,9 @@ impl JournalModel {
         violations: &mut Violations,
     ) {
         self.check_output_complete(violations);
+        if let Some(cause) = self.check_auction_notional(symbol, control) {
+            add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
+        }
         if self.is_needless_cancel(symbol, control) {
             add_violation!(violations, "{control:?} of {symbol}: the credit covers the order");
         }

@@ -113,7 +113,7 @@ impl ProtectionModel {
         }
     }
 
-    /// Returns how `control` violates `max_order_notional`. `book` does not include it yet.
+    /// Returns how `control` violates `max_order_notional` before rules version 5. `book` does not include it yet.
     pub(crate) fn check_control(
         &self,
         control: BookControl,
@@ -129,7 +129,7 @@ impl ProtectionModel {
                 && (1..value.div_ceil(Price::SCALE.into())).contains(&limit.into())
         };
         match control {
-            BookControl::CancelOffer(..) if book.rules_version >= 4 => {
+            BookControl::CancelOffer(..) if book.rules_version == 4 => {
                 Some("max_order_notional applies only at entry")
             }
             _ if book.rules_version >= 4 => None,

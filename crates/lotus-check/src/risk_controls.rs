@@ -75,7 +75,11 @@ impl RiskModel {
             Action::Protection(ProtectionAction::GroupKillSwitch { risk_group, .. }) => {
                 is_risk && !has_group && risk_group.0 > 0
             }
-            Action::Protection(ProtectionAction::SetLimit { .. }) => is_risk && !has_group,
+            Action::Protection(ProtectionAction::SetLimit { kind, value, .. }) => {
+                let is_stateable = kind != lotus_types::LimitKind::MaxTradedNotional
+                    || value.checked_mul(Price::SCALE).is_some();
+                is_risk && !has_group && (is_stateable || rules_version < 5)
+            }
             Action::Protection(ProtectionAction::RiskStatus { risk_group }) => {
                 !has_group || risk_group.0 == 0 || risk_group == own
             }
@@ -272,8 +276,48 @@ impl JournalModel {
         }
     }
 
+    /// Returns how `control` violates `max_order_notional` from rules version 5 on.
+    pub(crate) fn check_auction_notional(
+        &self,
+        symbol: Symbol,
+        control: BookControl,
+    ) -> Option<&'static str> {
+        let book = self
+            .books
+            .get(&symbol)
+            .filter(|it| it.rules_version >= 5 && !it.has_format_1_rules())?;
+        let exceeds_limit = |order: &ReferenceOrder, price: Price| {
+            let limits = self.iterate_scopes(order).map(|scope| self.risk.get_limits(scope));
+            let mut limits = limits.chain([self.protection.get_limits(order.firm)]);
+            let value = order.traded_value + compute_value(price, order.open_quantity);
+            let notional = value.div_ceil(Price::SCALE.into());
+            (order.side == Side::Sell && order.price < price || order.price.0 == 0)
+                && limits.any(|it| (1..notional).contains(&it.max_order_notional.into()))
+        };
+        match control {
+            BookControl::SetPhase(phase) => {
+                let price = book.find_uncross_price(phase)?;
+                let orders = book.list_auction_orders(phase == TradingPhase::Closed).concat();
+                let has_excess = orders.iter().any(|order| exceeds_limit(order, price));
+                has_excess.then_some("an order exceeds max_order_notional at the auction price")
+            }
+            // After four rises of the price, an uncross cancels without valuing.
+            BookControl::CancelOffer(session, order_id) if self.risk.uncovered_prices.len() < 4 => {
+                let price = book.find_uncross_price(self.day.market_phase);
+                let order = book.get_order(session, order_id).zip(price);
+                let is_due = order.is_some_and(|(order, price)| exceeds_limit(&order, price));
+                (!is_due).then_some("the order is within max_order_notional")
+            }
+            _ => None,
+        }
+    }
+
     /// Returns whether `control` cancels an order for a lack of credit that it does not have.
     pub(crate) fn is_needless_cancel(&mut self, symbol: Symbol, control: BookControl) -> bool {
+        if let (BookControl::CancelOffer(..), Some(book)) = (control, self.books.get(&symbol)) {
+            self.risk.uncovered_prices.push(book.find_uncross_price(self.day.market_phase));
+            return false;
+        }
         let BookControl::CancelUncovered(session, order_id) = control else {
             self.risk.uncovered_prices.clear();
             self.risk.is_finishing_synchronization = false;

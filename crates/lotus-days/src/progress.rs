@@ -236,6 +236,14 @@ impl DayProgress {
         }
     }
 
+    /// Returns whether the day still trades continuously, and has yet to enter its closing auction.
+    pub fn precedes_closing_auction(&self, state: MarketState) -> bool {
+        let stages = self.find_day(state.day_number).map_or(&[][..], |day| day.hours.get_stages());
+        state.phase == TradingPhase::Continuous
+            && self.stage < Some(Stage::ClosingAuction)
+            && stages.iter().any(|&(_, stage)| stage == Stage::ClosingAuction)
+    }
+
     /// Returns whether an operator has set the phase during a [`DayStep::Wait`].
     pub fn ignores_clocks(&self) -> bool {
         self.phase_origin == PhaseOrigin::ManualWithoutClocks

@@ -295,6 +295,9 @@ impl Subscriber {
             Err(Failure::Expired) if snapshot.is_trade_page() => {
                 self.reject_request(partition, SubscribeRejectReason::Expired)
             }
+            Err(Failure::HistoryLost) => {
+                self.reject_request(partition, SubscribeRejectReason::HistoryLost)
+            }
             Err(_) => self.reject_request(partition, SubscribeRejectReason::Unavailable),
         }
         self.snapshot = None;

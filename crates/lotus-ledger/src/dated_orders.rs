@@ -2,8 +2,12 @@
 //!
 //! An order expires at the end of a day that has its date. Otherwise it becomes *overdue*, and expires
 //! before its instrument's next change of phase, or by a command of the leader if that comes first.
+//! From rules version 5 it also expires before the next order that could trade with it.
 
-use crate::{ApplyError, Books, EXPIRIES_PER_COMMAND, InstrumentIndex, Ledger, OutputSink, Step};
+use crate::{
+    ApplyError, Books, EXPIRIES_PER_COMMAND, InstrumentIndex, Ledger, OutputSink, RequestCommand,
+    Step,
+};
 use lotus_book::{BookCommand, OrderPool};
 use lotus_types::{BookControl, BusinessDate, RequestId, Timestamp, TradingPhase};
 
@@ -94,6 +98,32 @@ impl Ledger {
         let first_date = step.read_book(instrument, |book| book.find_first_expire_date())?;
         Ok(self.has_day_opened()
             && first_date.is_some_and(|date| date < self.get_business_date(step.timestamp)))
+    }
+
+    /// Expires the next overdue orders in the book of an order or replace. If more remain, it declines
+    /// `command` and returns true.
+    #[inline(never)]
+    pub(crate) fn decline_if_overdue(
+        &mut self,
+        command: &RequestCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let (instrument, first_date) =
+            (command.instrument, step.books.get_pool().find_first_expire_date());
+        let state = self.trading_day.instruments.get(instrument as usize);
+        if self.rules_version >= 5
+            && command.action.get_created_order_id().is_some()
+            && first_date.is_some_and(|date| date < self.get_business_date(step.timestamp))
+            && state.is_some_and(|state| state.phase == TradingPhase::Continuous)
+            && !self.pending_skips.contains(&step.position)
+            && let Some((_, gateway)) = self.sessions.find_sender(command)
+            && self.expire_overdue_orders(instrument, step)?
+            && self.has_overdue_orders(instrument, step)?
+        {
+            step.sink.handle_conflict(gateway, command);
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Expires the next overdue orders, and returns whether there were any.

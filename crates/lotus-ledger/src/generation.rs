@@ -128,6 +128,10 @@ struct Generation {
     last_copy_numbers: BTreeMap<FirmId, u64>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     id: GenerationId,
+    /// The number of the partition's earlier reports, if it started under rules version 5.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    report_count: Option<u64>,
 }
 
 /// Every generation after the first, which has the number 0.
@@ -161,6 +165,12 @@ impl Generations {
     /// Returns the numbers and ids of the generations.
     pub fn create_list(&self) -> GenerationList {
         GenerationList(self.generations.iter().map(|it| (it.number, it.id)).collect())
+    }
+
+    /// Iterates over the generations from rules version 5 on: the number of each, and the count of the
+    /// partition's reports before it.
+    pub fn iterate_report_counts(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.generations.iter().filter_map(|it| Some((it.number, it.report_count?)))
     }
 
     /// Returns the fork that ends the generation of `number`, unless that is the current one.
@@ -337,6 +347,7 @@ impl Ledger {
             last_report_numbers: last_report_numbers.into(),
             last_copy_numbers,
             id: start.id,
+            report_count: (self.rules_version >= 5).then(|| self.sessions.get_report_count()),
         });
         step.sink.handle_generation(number);
         for instrument in 0..self.instruments.len() as InstrumentIndex {

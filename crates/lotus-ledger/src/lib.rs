@@ -70,7 +70,7 @@ pub use quotes::QuoteCommand;
 pub use renames::ChainState;
 pub use risk::{
     CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, LimitCheck,
-    PermissionTable,
+    LimitReduction, PermissionTable,
 };
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
@@ -393,6 +393,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         if self.are_requests_discarded(step.position.index)
             || self.has_debts() && self.decline_if_in_debt(command, step.sink)
+            || step.books.get_pool().has_dated_orders() && self.decline_if_overdue(command, step)?
             || self.has_cancel_jobs() && self.decline_if_canceling(command, step)?
             || self.risk_controls.is_active && self.decline_if_short_of_credit(command, step)?
         {

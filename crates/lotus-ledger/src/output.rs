@@ -42,7 +42,7 @@ pub trait OutputSink {
     fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// A member request had no effect, because an earlier connection has used its id.
     fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
-    /// A member request had no effect, because it depends on a mass cancel that is in progress.
+    /// A member request had no effect, because it depends on a mass cancel or an expiry in progress.
     fn handle_conflict(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// An order or a quote needs this exposure, for which the partition lacks the scope's credit.
     fn handle_credit_shortage(&mut self, _: lotus_types::RiskScope, _exposure: u128) {}

@@ -15,6 +15,7 @@ mod look_ahead;
 mod market_purchases;
 mod order_lifetimes;
 mod preparations;
+mod reduced_quotes;
 mod renumbered_breaks;
 mod risk_controls;
 mod silent_commands;

@@ -92,6 +92,9 @@ impl Ledger {
                 return Ok(false);
             }
         }
+        if is_first && self.rules_version >= 5 && uncross.revaluation.has_canceled_orders() {
+            self.apply_control(instrument, BookControl::PublishImbalance, step)?;
+        }
         let command = BookCommand::ChangePhase(uncross.change.insert(change), TRADES_PER_STEP);
         let is_complete = self.send_command(instrument, command, step)? == BookReply::Complete;
         if is_first {

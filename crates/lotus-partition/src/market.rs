@@ -11,7 +11,7 @@ use super::Partition;
 use super::state::PartitionState;
 use crate::{Interruption, MarketStatus};
 use lotus_book::BookRef;
-use lotus_days::{DayStep, WaitCause};
+use lotus_days::{DayCommand, DayStep, Stage, WaitCause};
 use lotus_ledger::{
     Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
@@ -211,6 +211,8 @@ impl MarketController {
         }
         let step = partition.plan_day_step(ledger, &venue_rules);
         let must_not_trade = self.update_wait(step, ledger, partition, now);
+        let count_orders =
+            |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
         if must_not_trade && day.get_market_phase() != TradingPhase::Closed {
             self.accepted_requests = AcceptedRequests::Cancels;
             return now + EXPIRY_INTERVAL;
@@ -218,11 +220,16 @@ impl MarketController {
             // A newer register may be in the log already, and can cancel or forbid the transition.
             if (partition.has_newer_days)(ledger) {
                 return now + EXPIRY_INTERVAL;
+            } else if command == DayCommand::EnterStage(Stage::AfterClose)
+                && let steps = self.plan_missed_auction(ledger, count_orders, log_time)
+                && !steps.is_empty()
+            {
+                self.accepted_requests = AcceptedRequests::Cancels;
+                self.propose_commands(&steps, day, partition);
+                return Time::MAX;
             }
             batch.push(MarketCommand::Day(day.get_day_number(), command));
         }
-        let count_orders =
-            |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
         if batch.is_empty() && !must_not_trade {
             batch.extend(ledger.find_pending_resumption());
         }
@@ -313,6 +320,25 @@ impl MarketController {
             tracing::warn!(partition = %partition.id, "the schedule waits, because {cause}");
         }
         step != DayStep::Postpone && cause != WaitCause::CreditUnknown && !days.ignores_clocks()
+    }
+
+    /// Returns the next commands that bring the instruments into a closing auction whose time is over.
+    /// The close uncrosses only those that have entered it.
+    fn plan_missed_auction(
+        &mut self,
+        ledger: &Ledger,
+        count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
+        now: Timestamp,
+    ) -> Vec<MarketCommand> {
+        let day = &ledger.trading_day;
+        if ledger.days.precedes_closing_auction(day.get_state()) {
+            let command = DayCommand::EnterStage(Stage::ClosingAuction);
+            vec![MarketCommand::Day(day.get_day_number(), command)]
+        } else if day.get_market_phase() == TradingPhase::ClosingAuction {
+            self.plan_steps(day, count_orders, now, BATCH_COST)
+        } else {
+            Vec::new()
+        }
     }
 
     /// Returns the next batch of instrument steps. Every instrument closes before any order expires.

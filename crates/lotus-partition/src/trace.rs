@@ -1,14 +1,17 @@
 //! Collects the reports of the orders that have had an id, from the chunks or a replay of the log.
 //!
 //! An order may get the id at its last replace. So a first pass finds the orders, and a second
-//! stores their reports and those of no others.
+//! stores their reports and those of no others. A quote has no report before it trades, so only a
+//! replay can follow the id of one.
 
 use crate::recording::{Key, get_order_ids};
 use lotus_book::RestingOrder;
 use lotus_ledger::{OutputSink, Replay, RoutedReport};
-use lotus_types::{LabeledReport, OrderId, ReportKind, Sequence, SessionId, Symbol};
+use lotus_types::{
+    Action, AppliedRequest, LabeledReport, OrderId, ReportKind, Sequence, SessionId, Symbol,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Lower numbers belong to the orders that rest at the start of the replay.
 const FIRST_REPORT_NUMBER: u64 = 1 << 32;
@@ -36,6 +39,8 @@ pub struct OrderTrace {
     pub is_carried: bool,
     /// Whether it still rested where a gap in the log begins, so that its last reports are missing.
     pub is_truncated: bool,
+    /// The state of a quote, if a mass quote has set it.
+    pub quote_state: Option<OrderState>,
     /// Oldest first.
     pub reports: Vec<LabeledReport>,
 }
@@ -57,9 +62,16 @@ pub enum OrderState {
 }
 
 impl OrderTrace {
+    fn new(symbol: Symbol, session: SessionId, is_carried: bool) -> Self {
+        let (quote_state, reports) = Default::default();
+        Self { symbol, session, is_carried, is_truncated: false, quote_state, reports }
+    }
+
     /// Returns the state after the last report.
     pub fn get_state(&self) -> OrderState {
-        if self.is_truncated {
+        if let Some(state) = self.quote_state {
+            return state;
+        } else if self.is_truncated {
             return OrderState::Unknown;
         }
         let state = self.reports.iter().rev().find_map(|labeled| get_state(&labeled.report.kind));
@@ -104,6 +116,8 @@ pub(crate) struct Tracer {
     entry: Option<(Symbol, Sequence)>,
     /// Gives the reports of one order the same number, across replaces and the reuse of ids.
     live_numbers: HashMap<OrderKey, u64>,
+    /// The selected live quotes that this pass has seen enter, and that have had no report.
+    unreported_quotes: BTreeSet<OrderKey>,
     /// The orders that rested at the start of this pass, or after one of its gaps.
     carried_count: u64,
     /// The gaps that this pass has skipped.
@@ -125,6 +139,7 @@ impl Tracer {
             entry,
             filter,
             live_numbers: HashMap::new(),
+            unreported_quotes: BTreeSet::new(),
             carried_count: 0,
             gap_count: 0,
             is_collecting: false,
@@ -143,6 +158,11 @@ impl Tracer {
                     && ledger.find_order_label(order.session, order.order_id, symbol).is_none()
             })
         })
+    }
+
+    /// Returns whether the searched id is that of a quote, whose changes the chunks lack.
+    pub(crate) fn has_quote_id(&self) -> bool {
+        self.order_ids.iter().any(|order_id| order_id.is_quote())
     }
 
     /// Forgets what the earlier passes have found.
@@ -166,16 +186,8 @@ impl Tracer {
                     || self.entry
                         == Some((symbol, label.map_or(reference, |label| label.entry_sequence)))
                 {
-                    self.traces.insert(
-                        (self.gap_count, number),
-                        OrderTrace {
-                            symbol,
-                            session,
-                            is_carried: true,
-                            is_truncated: false,
-                            reports: Vec::new(),
-                        },
-                    );
+                    self.traces
+                        .insert((self.gap_count, number), OrderTrace::new(symbol, session, true));
                 }
             }
         }
@@ -188,6 +200,7 @@ impl Tracer {
                 .entry((self.gap_count, number))
                 .and_modify(|trace| trace.is_truncated = true);
         }
+        self.unreported_quotes.clear();
         self.gap_count += 1;
         self.start_pass(replay);
     }
@@ -199,9 +212,17 @@ impl Tracer {
 
     /// Ends a pass. Returns whether the same reports must be replayed again.
     pub fn finish_pass(&mut self) -> bool {
+        let is_repeated =
+            !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty();
+        let quotes = std::mem::take(&mut self.unreported_quotes);
+        for ((symbol, session, _), number) in quotes.into_iter().zip(0..).filter(|_| !is_repeated) {
+            let mut trace = OrderTrace::new(symbol, session, false);
+            trace.quote_state = Some(OrderState::Open);
+            self.traces.insert((self.gap_count + 1, number), trace);
+        }
         self.live_numbers.clear();
         (self.carried_count, self.gap_count) = (0, 0);
-        !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty()
+        is_repeated
     }
 
     /// Returns the keys of the reports that can select an order.
@@ -254,6 +275,9 @@ impl Tracer {
             });
             return trace.into_iter().for_each(|trace| trace.reports.push(labeled.clone()));
         }
+        if get_state(kind).is_some() {
+            self.unreported_quotes.remove(&(symbol, session, order_ids[0]));
+        }
         let live_number = self.live_numbers.remove(&(symbol, session, order_ids[0]));
         let number = live_number.unwrap_or(FIRST_REPORT_NUMBER + position);
         if get_state(kind).map_or(live_number.is_some(), |state| state == OrderState::Open) {
@@ -264,18 +288,36 @@ impl Tracer {
                 .entry((self.gap_count, number))
                 .and_modify(|trace| trace.reports.push(labeled.clone()));
         } else if self.is_selected(session, labeled, order_ids) {
-            self.traces.entry((self.gap_count, number)).or_insert(OrderTrace {
-                symbol,
-                session,
-                is_carried: number < FIRST_REPORT_NUMBER,
-                is_truncated: false,
-                reports: Vec::new(),
-            });
+            let trace = OrderTrace::new(symbol, session, number < FIRST_REPORT_NUMBER);
+            self.traces.entry((self.gap_count, number)).or_insert(trace);
         }
     }
 }
 
 impl OutputSink for Tracer {
+    fn handle_quote_action(&mut self, AppliedRequest { session, request, .. }: &AppliedRequest) {
+        let key @ (symbol, _, order_id) = (request.symbol, *session, request.action.get_order_id());
+        if !self.order_ids.contains(&order_id) || !self.is_in_scope(symbol, *session) {
+            return;
+        }
+        match request.action {
+            Action::New { .. } => {
+                self.live_numbers.remove(&key);
+                self.unreported_quotes.insert(key);
+            }
+            // The number stays for the report that follows if the quote has traded.
+            Action::Cancel { .. } => {
+                self.unreported_quotes.remove(&key);
+                if let Some(&number) = self.live_numbers.get(&key)
+                    && let Some(trace) = self.traces.get_mut(&(self.gap_count, number))
+                {
+                    trace.quote_state = Some(OrderState::Canceled);
+                }
+            }
+            Action::Replace { .. } | Action::Protection(_) | Action::MassQuote { .. } => {}
+        }
+    }
+
     fn handle_report(&mut self, routed: &RoutedReport) {
         self.add_report(routed.position, routed.session, &routed.to_labeled_report());
     }

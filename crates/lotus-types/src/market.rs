@@ -128,8 +128,8 @@ pub enum BookControl {
     RemoveReferencePrice,
     /// Announces that the auction continues in this phase, because its price is outside the collar.
     ExtendAuction(TradingPhase),
-    /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.
-    /// Only formats 2 and 3 have it.
+    /// Cancels a sale or market purchase that would exceed `max_order_notional` at the auction price.
+    /// Rules version 4 does not have it.
     CancelOffer(SessionId, OrderId),
     /// Announces that a trade is broken, and restores the prices.
     BreakTrade {

@@ -232,7 +232,7 @@ impl Reference {
                 )));
             }
             self.validate_record(&record, current.as_ref()).map_err(ReferenceError)?;
-            writes.extend(self.prepare_event(current.as_ref(), &record));
+            writes.extend(self.prepare_events(current.as_ref(), &record));
             Ok(record)
         };
         // A commit has one kind of record, so a login is validated after its firm is applied.

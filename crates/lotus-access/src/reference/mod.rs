@@ -235,6 +235,7 @@ impl Reference {
         for value in batch.into_values() {
             match value {
                 StoredValue::Record(record) => self.apply_record(record, affected)?,
+                StoredValue::Event(ReferenceEvent::CreditLowered(_), _) => {}
                 StoredValue::Event(event, version) => {
                     self.logins.record_event(event, version);
                     if !matches!(event, ReferenceEvent::Delisted(_)) {
@@ -245,7 +246,9 @@ impl Reference {
                         | ReferenceEvent::SecretReplaced(session) => {
                             affected.sessions.push_back(session)
                         }
-                        ReferenceEvent::FirmRevoked(_) | ReferenceEvent::Delisted(_) => {}
+                        ReferenceEvent::FirmRevoked(_)
+                        | ReferenceEvent::Delisted(_)
+                        | ReferenceEvent::CreditLowered(_) => {}
                     }
                 }
                 StoredValue::LoginPage(index, record) => {

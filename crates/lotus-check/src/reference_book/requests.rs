@@ -248,7 +248,11 @@ impl ReferenceBook {
         let mut new =
             ReferenceOrder { order_id: new_order_id, price, open_quantity: total_quantity, ..old };
         let reduced = Some(old).filter(|old| self.is_reduction(old, price, total_quantity));
-        self.validate_order(&new, false, reduced, keeps_id)?;
+        let mut stated = new;
+        if self.rules_version >= 5 && old.order_id.is_quote() {
+            stated.open_quantity.0 = total_quantity.0.saturating_sub(old.executed_quantity.0);
+        }
+        self.validate_order(&stated, false, reduced, keeps_id)?;
         if total_quantity <= old.executed_quantity {
             self.delete_order(&old, Some(request_id), CancelReason::Requested);
             return Ok(());

@@ -127,18 +127,22 @@ fn detects_an_uncross_outside_the_collar_and_a_needless_extension() {
 
 #[test]
 fn detects_an_auction_sale_above_the_notional_limit_and_a_needless_cancel() {
-    let open_market = |max_order_notional, is_canceled| {
-        let mut history = create_auction(10_000, max_order_notional);
-        if is_canceled {
-            history.apply_control(BookControl::CancelOffer(TAKER, OrderId(1)));
-        }
-        history.set_market_phase(Continuous);
-        history
-    };
-    open_market(50, false).assert_correct();
-    open_market(49, true).assert_correct();
-    open_market(49, false).assert_violation("exceeds max_order_notional");
-    open_market(50, true).assert_violation("within max_order_notional");
+    for rules_version in [None, Some(5)] {
+        let open_market = |max_order_notional, is_canceled| {
+            let mut history = create_auction(10_000, max_order_notional);
+            history.journal.extend(rules_version.map(JournalRecord::RulesVersion));
+            history.journal.push(JournalRecord::MarketPhase(LOG_TIME, Continuous));
+            if is_canceled {
+                history.apply_control(BookControl::CancelOffer(TAKER, OrderId(1)));
+            }
+            history.apply_control(BookControl::SetPhase(Continuous));
+            history
+        };
+        open_market(50, false).assert_correct();
+        open_market(49, true).assert_correct();
+        open_market(49, false).assert_violation("exceeds max_order_notional");
+        open_market(50, true).assert_violation("within max_order_notional");
+    }
 }
 
 #[test]

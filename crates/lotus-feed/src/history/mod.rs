@@ -93,6 +93,8 @@ pub(crate) enum Failure {
     Unavailable,
     /// No replica retains it.
     Expired,
+    /// A restore or a forced recovery has discarded the position of the request.
+    HistoryLost,
     /// The result was dropped to stay within the memory limit.
     Evicted,
 }

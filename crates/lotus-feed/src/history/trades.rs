@@ -23,8 +23,9 @@ pub(super) fn encode_trade_page(
 ) -> Result<Snapshot, Failure> {
     let [ended_day_number, current_day_number] = history.get_day_numbers();
     let day_number = if day_number == 0 { ended_day_number.max(1) } else { day_number };
-    let query =
-        TradeQuery { day_number, firm: Some(firm), after_index: cursor, includes_orders: false };
+    let cursors = history.find_trade_cursors().ok_or(Failure::Unavailable)?;
+    let after_index = cursors.find_position(cursor).ok_or(Failure::HistoryLost)?;
+    let query = TradeQuery { day_number, firm: Some(firm), after_index, includes_orders: false };
     let TradePage { mut sides, mut next_index, last_index, has_day_ended } = match day_number
         <= current_day_number
     {
@@ -44,7 +45,8 @@ pub(super) fn encode_trade_page(
             page.append_message(|output| encode_drop_copy(copy, output));
         }
     }
-    let (cursor, is_last) = (next_index.unwrap_or(last_index).max(cursor), next_index.is_none());
+    let cursor = cursors.create_cursor(next_index.unwrap_or(last_index)).max(cursor);
+    let is_last = next_index.is_none();
     let has_day_ended = has_day_ended && is_last;
     let end = TradePageEnd {
         partition,

@@ -67,7 +67,7 @@ pub(super) struct LineSender {
     day: u32,
     heartbeat_interval: Duration,
     next_heartbeat_time: Time,
-    last_active_time: Time,
+    last_current_time: Option<Time>,
     /// The packet that ended the previous session, and until when it is repeated.
     session_end: (Vec<u8>, Time),
 }
@@ -80,7 +80,7 @@ impl LineSender {
             day: 0,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
             next_heartbeat_time: Time::ZERO,
-            last_active_time: Time::ZERO,
+            last_current_time: None,
             session_end: (Vec::new(), Time::ZERO),
         }
     }
@@ -88,15 +88,18 @@ impl LineSender {
     /// Sends what is due, and returns when it must be called again at the latest.
     pub fn send_packets(&mut self, endpoint: &mut Endpoint, now: Time) -> Time {
         // A stale replica stays silent, so that its heartbeats do not hide a failure.
-        let is_active = !self.destinations.is_empty() && self.cursor.channel.is_current();
-        if is_active {
-            self.last_active_time = now;
+        let is_current = self.cursor.channel.is_current();
+        // The other replicas have announced the end of any session that a catch-up passes.
+        if self.last_current_time.is_none_or(|time| now > time + MAX_INTERRUPTION) {
+            self.day = 0;
         }
-        let is_outdated = now > self.last_active_time + MAX_INTERRUPTION;
-        if self.destinations.is_empty() || is_outdated || self.day == 0 {
+        if is_current {
+            self.last_current_time = Some(now);
+        }
+        if self.destinations.is_empty() || self.day == 0 {
             self.skip_backlog(now);
         }
-        if !is_active {
+        if self.destinations.is_empty() || !is_current {
             return Time::MAX;
         }
         if now < self.session_end.1 {

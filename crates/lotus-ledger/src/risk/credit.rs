@@ -5,7 +5,7 @@
 //! sum to more than the whole, and a lost or repeated message changes nothing.
 
 use super::exposure::{OrderKey, TrackedOrder};
-use super::lower_limits::{LimitCheck, LowerLimits};
+use super::lower_limits::{LimitCheck, LimitReduction, LowerLimits};
 use crate::copy_on_write::{Shared, SharedMap};
 use crate::versioned::AddedIn;
 use crate::{Books, FirmRisk, Ledger, OutputSink, Step};
@@ -44,6 +44,8 @@ pub enum CreditCommand {
     },
     /// Every peer keeps a lower limit, except for these scopes.
     ConfirmLimit(Box<(LimitCheck, Vec<RiskScope>)>),
+    /// From rules version 5: an operator has lowered a limit. A repetition has no effect.
+    RecordReduction(Box<LimitReduction>),
 }
 
 /// A part of one partition's committed state, for one peer.
@@ -331,6 +333,9 @@ impl Ledger {
             }
             CreditCommand::ConfirmLimit(ref answer) => {
                 self.confirm_limit(answer.0, &answer.1, step)
+            }
+            CreditCommand::RecordReduction(ref reduction) => {
+                self.apply_reduction(**reduction, step)
             }
         }
     }

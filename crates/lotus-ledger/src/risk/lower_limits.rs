@@ -7,7 +7,7 @@
 use super::credit::emit_event;
 use crate::{ApplyError, Books, Ledger, OutputSink, Step};
 use lotus_types::{
-    CreditEvent, CreditLimit, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE, charge_reductions,
+    CreditEvent, CreditLimit, FirmId, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,8 +26,24 @@ pub struct LimitCheck {
     change_number: u64,
 }
 
+/// An operator's last reduction of a credit limit. A partition that lags gets only the resulting limit
+/// from the records, and can have missed the higher one that its peers have used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LimitReduction {
+    /// `None` for the default limit of all firms.
+    pub firm: Option<FirmId>,
+    /// Differs from that of every earlier reduction of this limit, and from 0.
+    pub id: u64,
+    /// The `id` of the reduction before it, or 0.
+    pub previous_id: u64,
+    /// The limit that it has replaced.
+    pub previous_limit: CreditLimit,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct LowerLimits {
+    /// The [`LimitReduction::id`] that was last applied for each firm.
+    reduction_ids: BTreeMap<Option<FirmId>, u64>,
     change_count: u64,
     /// By [`LimitCheck::scope`]: the highest limit since every peer has kept one, and the last change.
     previous_limits: BTreeMap<Option<RiskScope>, (CreditLimit, u64)>,
@@ -55,11 +71,13 @@ impl Ledger {
         let limits = &self.get_credit().lower_limits.previous_limits;
         let find_limit = |scope| limits.get(&scope).map(|&(limit, _)| limit);
         let default_limit = find_limit(None).zip(scope).filter(|it| self.has_default_limits(it.1));
-        let default_limit = default_limit.map(|(limit, scope)| {
-            let own_notional = self.risk_controls.get_controls(scope).limits.max_traded_notional;
-            CreditLimit::from_notional(own_notional).map_or(limit, |own| own.min(limit))
-        });
-        find_limit(scope).max(default_limit)
+        find_limit(scope).max(default_limit.map(|(limit, it)| self.apply_own_limit(it, limit)))
+    }
+
+    /// Returns the lower of the operator's `limit` and that which the member has set for `scope`.
+    fn apply_own_limit(&self, scope: RiskScope, limit: CreditLimit) -> CreditLimit {
+        let own_notional = self.risk_controls.get_controls(scope).limits.max_traded_notional;
+        CreditLimit::from_notional(own_notional).map_or(limit, |own| own.min(limit))
     }
 
     /// Returns the exposure up to which the partition accepts orders under `limit`.
@@ -95,12 +113,11 @@ impl Ledger {
             }));
         charge_reductions(2 * old_limits.len());
         change(self, step);
-        let has_peers = self.get_credit().initial_share != Some(TOTAL_CREDIT_SHARE as u64);
         for (scope, old_limit, previous_limit) in old_limits {
             let limit = self.get_checked_limit(scope);
             let is_changed =
                 limit != old_limit || previous_limit != self.find_previous_limit(scope);
-            if self.rules_version >= 5 && has_peers && is_changed {
+            if self.rules_version >= 5 && self.has_credit_peers() && is_changed {
                 let highest_limit = previous_limit.max(Some(old_limit));
                 self.set_previous_limit(scope, highest_limit.filter(|&it| it > limit), step);
             }
@@ -109,13 +126,44 @@ impl Ledger {
         Ok(())
     }
 
+    fn has_credit_peers(&self) -> bool {
+        self.get_credit().initial_share != Some(TOTAL_CREDIT_SHARE as u64)
+    }
+
+    /// Raises the previous limits to what the peers may have used before `reduction`.
+    pub(super) fn apply_reduction(
+        &mut self,
+        LimitReduction { firm, id, previous_id, mut previous_limit }: LimitReduction,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let applied_id = self.risk_controls.credit.lower_limits.reduction_ids.insert(firm, id);
+        if applied_id == Some(id) || !self.has_credit_peers() {
+            return;
+        } else if ![0, applied_id.unwrap_or(0)].contains(&previous_id) {
+            // It has missed an earlier reduction too, which may have ended any limit.
+            previous_limit = CreditLimit::MAX;
+        }
+        let overrides = self.protection.limit_overrides.iter().take_while(|_| firm.is_none());
+        let followers = overrides.filter(|it| it.1.max_traded_notional.is_none());
+        let firms = followers.map(|(&firm, _)| Some(firm)).chain([firm]);
+        for scope in Vec::from_iter(firms.map(|firm| firm.map(RiskScope::from_firm))) {
+            charge_reductions(2);
+            let limit = scope.map_or(previous_limit, |it| self.apply_own_limit(it, previous_limit));
+            if limit > self.get_checked_limit(scope)
+                && Some(limit) > self.find_previous_limit(scope)
+            {
+                self.set_previous_limit(scope, Some(limit), step);
+            }
+        }
+    }
+
     pub(super) fn set_previous_limit(
         &mut self,
         scope: Option<RiskScope>,
         limit: Option<CreditLimit>,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        let LowerLimits { change_count, previous_limits } =
+        let LowerLimits { change_count, previous_limits, .. } =
             &mut self.risk_controls.credit.lower_limits;
         *change_count += 1;
         let old = match limit {

@@ -12,7 +12,7 @@ mod synchronization;
 mod tracking;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
-pub use lower_limits::LimitCheck;
+pub use lower_limits::{LimitCheck, LimitReduction};
 pub use permissions::PermissionTable;
 pub(crate) use revaluation::AuctionRevaluation;
 pub(crate) use synchronization::UncoveredOrders;
@@ -125,12 +125,17 @@ impl Ledger {
         CreditLimit::from_notional(limits.max_traded_notional)
     }
 
+    /// Returns the lowest of the operator's, the firm's and the group's limits.
+    fn combine_limits(&self, scope: RiskScope) -> RiskLimits {
+        let own_limits =
+            scope.iterate_enclosing().map(|it| self.risk_controls.get_controls(it).limits);
+        own_limits.fold(self.protection.risk.get_limits(scope.firm), RiskLimits::combine_with)
+    }
+
     /// Returns the switches that stop `scope`, its limits and its exposure.
     pub fn get_risk_state(&self, scope: RiskScope) -> RiskState {
         let firm = self.protection.risk.get_firms().get(&scope.firm).copied().unwrap_or_default();
         let controls = self.risk_controls.get_controls(scope);
-        let firm_limits = self.risk_controls.get_controls(RiskScope::from_firm(scope.firm)).limits;
-        let operator_limits = self.protection.risk.get_limits(scope.firm);
         let credit = &self.risk_controls.credit;
         let account = credit.find_account(scope);
         let grant = self.find_credit_limit(scope).map_or(0, |limit| self.get_grant(scope, limit));
@@ -140,7 +145,7 @@ impl Ledger {
             is_engaged_by_operator: firm.is_killed_by_operator,
             is_engaged_by_firm: firm.is_killed_by_firm || controls.is_killed_by_firm,
             is_engaged_by_group: controls.is_killed_by_group,
-            limits: controls.limits.combine_with(firm_limits).combine_with(operator_limits),
+            limits: self.combine_limits(scope),
             traded_value: convert_value(account.map_or(0, |account| account.traded_value)),
             open_value: convert_value(account.map_or(0, |account| account.open_value)),
             granted_value: convert_value(grant),

@@ -4,8 +4,8 @@ use super::ScopeControls;
 use crate::Ledger;
 use crate::copy_on_write::SharedMap;
 use lotus_types::{
-    Action, FirmId, Permissions, ProtectionAction, RiskGroupId, RiskLimits, RiskScope, SessionId,
-    charge_reductions,
+    Action, CreditLimit, FirmId, LimitKind, Permissions, ProtectionAction, RiskGroupId, RiskLimits,
+    RiskScope, SessionId, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,10 @@ impl Ledger {
         action: ProtectionAction,
     ) -> bool {
         let permissions = self.get_permissions(session);
+        let exceeds_maximum = matches!(action, ProtectionAction::SetLimit { kind, value, .. }
+            if kind == LimitKind::MaxTradedNotional && value > CreditLimit::MAX_NEW_NOTIONAL);
         permissions.allows_action(&Action::Protection(action), self.rules_version)
+            && !(exceeds_maximum && self.rules_version >= 5)
             && self.has_scope_capacity(firm, action)
     }
 

@@ -1,5 +1,6 @@
 //! Checks the credit again for the orders that can trade above the price at which they count: a stop
 //! when it is triggered, and a sale or market purchase in an uncross (`journal/bugs/trades_exceed_credit_limit.md`).
+//! From rules version 5 an uncross also checks `max_order_notional` again.
 //!
 //! No other command comes between a check and its trades, so the higher prices need not be stored.
 
@@ -28,6 +29,14 @@ pub(crate) struct AuctionRevaluation {
     completed_pass_count: u32,
     added_values: AddedValues,
     uncovered_scopes: BTreeSet<RiskScope>,
+    /// The scopes that have lost an order to `max_order_notional`.
+    excessive_scopes: BTreeSet<RiskScope>,
+}
+
+impl AuctionRevaluation {
+    pub fn has_canceled_orders(&self) -> bool {
+        !self.uncovered_scopes.is_empty() || !self.excessive_scopes.is_empty()
+    }
 }
 
 impl Ledger {
@@ -71,8 +80,8 @@ impl Ledger {
         Ok(added_value.and_then(|it| self.find_uncovered_scope(it, &AddedValues::new())).is_none())
     }
 
-    /// Values the next orders at the auction `price`, and cancels the first that its credit does not
-    /// cover. Returns true once it covers all.
+    /// Values the next orders at the auction `price`, and cancels the first that exceeds a limit.
+    /// Returns true once none does.
     pub(crate) fn revalue_orders(
         &mut self,
         instrument: InstrumentIndex,
@@ -80,28 +89,54 @@ impl Ledger {
         (phase, price): (TradingPhase, Price),
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        if !self.get_credit().has_tracked_firms() {
+        if !self.get_credit().has_tracked_firms() && self.rules_version < 5 {
             return Ok(true);
         }
         let symbol = self.get_symbol(instrument, step.position)?;
-        let (pass_price, next_order, uncovered_order) = step.read_book(instrument, |book| {
+        let (pass_price, next_order, cancel) = step.read_book(instrument, |book| {
             let (pass_price, start) = state.position.unwrap_or((price, None));
             let is_finished = state.position.is_some() && start.is_none();
             let orders = book.iterate_unbounded_orders((phase, price), start);
             let mut orders = orders.take_while(|_| !is_finished).fuse();
-            let uncovered_order = (orders.by_ref().take(ORDERS_PER_STEP))
-                .find(|order| !self.try_cover_order(state, (symbol, order), price));
-            (pass_price.min(price), orders.next(), uncovered_order)
+            let cancel = orders.by_ref().take(ORDERS_PER_STEP).find_map(|order| {
+                if self.exceeds_order_notional(state, &order, price) {
+                    return Some(BookControl::CancelOffer(order.session, order.order_id));
+                }
+                (!self.try_cover_order(state, (symbol, &order), price))
+                    .then_some(BookControl::CancelUncovered(order.session, order.order_id))
+            });
+            (pass_price.min(price), orders.next(), cancel)
         })?;
         state.position = Some((pass_price, next_order));
-        if let Some(RestingOrder { session, order_id, .. }) = uncovered_order {
-            self.apply_control(instrument, BookControl::CancelUncovered(session, order_id), step)?;
+        if let Some(cancel) = cancel {
+            self.apply_control(instrument, cancel, step)?;
         } else if next_order.is_none() {
             state.added_values.clear();
             (state.position, state.completed_pass_count) = (None, state.completed_pass_count + 1);
             return Ok(pass_price == price);
         }
         Ok(false)
+    }
+
+    fn exceeds_order_notional(
+        &self,
+        state: &mut AuctionRevaluation,
+        order: &RestingOrder,
+        price: Price,
+    ) -> bool {
+        if self.rules_version < 5 {
+            return false;
+        }
+        charge_reductions(1);
+        let scope = self.risk_controls.get_scope(order.session, order.firm);
+        let limit = self.combine_limits(scope).max_order_notional;
+        let value = order.traded_value + compute_value(price, order.open_quantity);
+        if (1..value).contains(&(u128::from(limit) * u128::from(Price::SCALE))) {
+            state.excessive_scopes.insert(scope);
+            return true;
+        }
+        state.completed_pass_count >= MAX_EXACT_PASS_COUNT
+            && state.excessive_scopes.contains(&scope)
     }
 
     fn try_cover_order(

@@ -5,9 +5,13 @@ use super::*;
 use TimeInForce::{AtTheClose, Day};
 
 fn create_market() -> Replay {
+    create_market_of_version(crate::RULES_VERSION)
+}
+
+fn create_market_of_version(rules_version: u16) -> Replay {
     let mut replay = create_venue(1);
     let rules = MarketCommand::SetRules(TradingRules::default());
-    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION), Command::Market(rules)]);
+    apply_commands(&mut replay, [Command::SetRules(rules_version), Command::Market(rules)]);
     replay
 }
 
@@ -93,4 +97,83 @@ fn fills_an_order_with_each_trade_once_an_uncross_has_reached_the_fill_limit() {
 
     let trade_count = (replay.ledger.sessions.get_report_count() - start_count) / 2;
     assert_eq!(trade_count, 40);
+}
+
+/// Returns an opening auction in which firm 2 offers 100 at 1, and firm 1 crosses 200 at 500. All prices
+/// are in currency units, and `limit` applies to firm 2.
+fn create_cheap_offer(rules_version: u16, limit: Command) -> Replay {
+    let mut replay = create_market_of_version(rules_version);
+    apply_commands(&mut replay, [limit]);
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    let price = 500 * Price::SCALE;
+    enter_orders(
+        &mut replay,
+        &[(Side::Sell, Price::SCALE, 100, Day), (Side::Buy, price, 300, Day)],
+    );
+    let offer = create_new(1, (Side::Sell, price, 200), Day, OrderOptions::NONE);
+    apply_commands(&mut replay, [create_request(11, 0, offer)]);
+    replay
+}
+
+fn create_own_limit(value: u64) -> Command {
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxOrderNotional);
+    create_request(
+        21,
+        0,
+        Action::Protection(ProtectionAction::SetLimit { risk_group, kind, value }),
+    )
+}
+
+#[test]
+fn cancels_a_sale_above_max_order_notional_and_indicates_the_rest_from_rules_version_5() {
+    let create_operator_limit = |max_order_notional| {
+        let limits = RiskLimits { max_order_notional, ..RiskLimits::default() };
+        Command::Protection(ProtectionCommand::SetFirmLimits(FirmId(2), Some(limits)))
+    };
+    for (rules_version, limit, expected) in
+        [(4, 49_999, &[300, 300][..]), (5, 50_000, &[300, 300]), (5, 49_999, &[300, 200, 200])]
+    {
+        for limit in [create_operator_limit(limit), create_own_limit(limit)] {
+            let mut replay = create_cheap_offer(rules_version, limit);
+
+            let crosses = enter_phase(&mut replay, TradingPhase::Continuous);
+
+            assert_eq!(Vec::from_iter(crosses.iter().map(|cross| cross.1)), expected);
+        }
+    }
+}
+
+#[test]
+fn cancels_offers_that_exceed_max_order_notional_one_tick_apart_in_a_bounded_number_of_passes() {
+    const OFFER_COUNT: u64 = 2000;
+    let mut replay = create_market();
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    // The last offer exceeds the limit at the price 10,001, and each cancel raises that for the one before.
+    for index in (0..OFFER_COUNT).rev() {
+        let quantity = 100_000_000 / (10_000 + index);
+        let orders = [(Side::Sell, 1, quantity, Day), (Side::Buy, 10_001 + index, quantity, Day)];
+        enter_orders(&mut replay, &orders);
+    }
+    apply_commands(&mut replay, [create_own_limit(100_000_000 / Price::SCALE)]);
+    enter_orders(&mut replay, &[(Side::Buy, 10_001, 1, Day)]);
+    let start = get_reduction_count();
+
+    enter_phase(&mut replay, TradingPhase::Continuous);
+
+    let reduction_count = get_reduction_count() - start;
+    assert!(reduction_count < 1000 * OFFER_COUNT, "{reduction_count} reductions");
+}
+
+#[test]
+#[should_panic(expected = "the indication counts an offer that the uncross cancels")]
+fn known_issue_imbalance_counts_canceled_offer() {
+    let mut replay = create_cheap_offer(crate::RULES_VERSION, create_own_limit(1000));
+
+    let crosses = enter_phase(&mut replay, TradingPhase::Continuous);
+
+    assert_eq!(
+        crosses.first(),
+        crosses.last(),
+        "the indication counts an offer that the uncross cancels"
+    );
 }

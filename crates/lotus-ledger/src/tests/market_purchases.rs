@@ -185,3 +185,56 @@ fn trades_with_another_risk_groups_order_that_names_its_default_self_trade_group
         assert_eq!(fills.count(), 2, "{reports:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "another risk group's order cancels it")]
+fn known_issue_named_self_trade_group_spans_clients() {
+    let mut replay = create_market(TradingRules::default(), RiskLimits::default());
+    let terms = OrderTerms { self_trade_group: 7, ..OrderTerms::NONE };
+    let options = OrderOptions { terms, ..OrderOptions::NONE };
+    send_action(&mut replay, 11, create_new(1, (Side::Sell, Price::SCALE, 1), Day, options));
+
+    let reports =
+        send_action(&mut replay, 12, create_purchase(1, ImmediateOrCancel, CancelBoth, 7));
+
+    let has_fill = reports.iter().any(|kind| matches!(kind, ReportKind::Executed { .. }));
+    assert!(has_fill, "another risk group's order cancels it: {reports:?}");
+}
+
+#[test]
+fn rejects_a_credit_limit_that_no_report_can_state_from_rules_version_5() {
+    let maximum = CreditLimit::MAX_NEW_NOTIONAL;
+    for (version, value, expected) in [
+        (4, maximum + 1, None),
+        (5, maximum, None),
+        (5, maximum + 1, Some(RejectReason::NotPermitted)),
+    ] {
+        let mut replay = create_market_of_version(version, Default::default(), Default::default());
+        let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+        let action = Action::Protection(ProtectionAction::SetLimit { risk_group, kind, value });
+
+        assert_eq!(find_rejection(&send_action(&mut replay, 10, action)), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the open value is capped")]
+fn known_issue_risk_state_caps_large_values() {
+    let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
+    let mut replay = create_market(rules, RiskLimits::default());
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+    for value in [1, 0] {
+        let action = ProtectionAction::SetLimit { risk_group, kind, value };
+        send_action(&mut replay, 10, Action::Protection(action));
+    }
+    let (price, quantity) = (200_000, 4_000_000_000);
+
+    for order_id in 1..=3 {
+        let reports = send_action(&mut replay, 10, create_offer(order_id, price, quantity));
+        assert_eq!(find_rejection(&reports), None);
+    }
+
+    let state = replay.ledger.get_risk_state(RiskScope::from_firm(FirmId(1)));
+    let expected = 3 * u128::from(price * Price::SCALE) * u128::from(quantity);
+    assert_eq!(u128::from(state.open_value.0), expected, "the open value is capped");
+}

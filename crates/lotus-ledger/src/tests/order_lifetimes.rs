@@ -208,3 +208,55 @@ fn repeats_no_stage_that_an_operators_phase_has_followed_at_a_late_change_of_hou
     let actual = replay.ledger.days.plan_step(state, true, Some([create_time(6); 2]));
     assert_eq!(actual, DayStep::Idle(Some(create_time(11))));
 }
+
+/// Returns a market with `order_count` bids of the date 100, just after that date.
+fn create_overdue_market(rules_version: u16, order_count: u64) -> Replay {
+    let mut replay = create_market();
+    set_date(&mut replay, 100);
+    apply_commands(&mut replay, [Command::SetRules(rules_version)]);
+    apply_commands(&mut replay, (0..order_count).map(|id| create_dated_bid(id, 100)));
+    set_date(&mut replay, 101);
+    replay
+}
+
+fn count_fills(output: &Output) -> usize {
+    output.reports.iter().filter(|it| matches!(it.kind, ReportKind::Executed { .. })).count()
+}
+
+#[test]
+fn trades_no_overdue_order_from_rules_version_5() {
+    // The fills, the expiries and the refusals.
+    for (rules_version, order_count, expected) in
+        [(4, 1, (2, 0, 0)), (5, 1, (0, 1, 0)), (5, 128, (0, 128, 0)), (5, 129, (0, 128, 1))]
+    {
+        let mut replay = create_overdue_market(rules_version, order_count);
+        let sale = create_request(20, 0, create_quote(1, Side::Sell, 100));
+
+        let output = apply_in_slices(&mut replay, &[sale]);
+
+        let expired_count = count_cancels(&output, CancelReason::Expired);
+        assert_eq!((count_fills(&output), expired_count, output.declined_count), expected);
+    }
+}
+
+#[test]
+fn cancels_an_order_while_overdue_orders_remain() {
+    let mut replay = create_overdue_market(5, 300);
+    let cancel = Action::Cancel { order_id: OrderId(299), side: Side::Buy };
+
+    let output = apply_commands(&mut replay, [create_request(10, 0, cancel)]);
+
+    assert_eq!(count_cancels(&output, CancelReason::Requested), 1);
+}
+
+#[test]
+#[should_panic(expected = "an order of the day's date outlasts the day")]
+fn known_issue_upgraded_first_day_keeps_dated_orders() {
+    let mut replay = create_market();
+    set_date(&mut replay, 100);
+    apply_commands(&mut replay, [Command::SetRules(5), create_dated_bid(1, 100)]);
+
+    let expired_count = count_cancels(&end_day(&mut replay), CancelReason::Expired);
+
+    assert_eq!(expired_count, 1, "an order of the day's date outlasts the day");
+}

@@ -8,7 +8,7 @@ use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
 use lotus_access::{
     ListingRecord, PartitionChanges, RecordKey, Reference, ReferenceEvent, ReferenceRecord,
 };
-use lotus_ledger::{Command, Ledger, Listing, MarketCommand, ProtectionCommand};
+use lotus_ledger::{Command, CreditCommand, Ledger, Listing, MarketCommand, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
 use lotus_types::{FirmId, PartitionId, RestrictionChange};
@@ -204,7 +204,8 @@ impl PartitionUpdater {
         commands: &mut Vec<Command>,
     ) {
         let partition_count = self.partition_count;
-        let (mut revoked_sessions, mut fenced_sessions) = (Vec::new(), Vec::new());
+        let (mut revoked_sessions, mut fenced_sessions, mut reductions) =
+            (Vec::new(), Vec::new(), Vec::new());
         let mut add_command = |command| commands.push(Command::Protection(command));
         for &event in &changes.events {
             match event {
@@ -229,6 +230,7 @@ impl PartitionUpdater {
                     add_command(ProtectionCommand::Delist(symbol));
                 }
                 ReferenceEvent::Delisted(_) => {}
+                ReferenceEvent::CreditLowered(reduction) => reductions.push(Box::new(reduction)),
             }
         }
         for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {
@@ -237,6 +239,8 @@ impl PartitionUpdater {
         for sessions in fenced_sessions.chunks(SESSION_BATCH_LENGTH) {
             add_command(ProtectionCommand::FenceSessions(sessions.into()));
         }
+        let reductions = reductions.into_iter().filter(|_| ledger.get_rules_version() >= 5);
+        commands.extend(reductions.map(CreditCommand::RecordReduction).map(Command::Credit));
     }
 
     /// Adds the commands for the records and revoked sessions. Repeating them is harmless.

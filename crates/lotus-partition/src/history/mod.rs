@@ -25,6 +25,7 @@ mod ring;
 mod start_tests;
 #[cfg(test)]
 mod tests;
+mod trade_cursors;
 mod verification;
 
 pub use archived_parts::ArchivedReplay;
@@ -45,6 +46,7 @@ pub(crate) use report_scans::{
     FoundReports, MAX_STEP_REPORT_COUNT, ReplayRequest, ReportChunks, ReportScanner, StepResults,
 };
 pub use ring::Ring;
+pub use trade_cursors::TradeCursors;
 
 use lotus_ledger::ApplyError;
 use std::time::Duration;

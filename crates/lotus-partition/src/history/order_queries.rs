@@ -201,6 +201,7 @@ impl TraceSearch {
     /// Reads the chunks, or replays the next part of the log. Returns the traces after the last step.
     pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
         if !std::mem::replace(&mut self.has_started, true)
+            && !self.tracer.has_quote_id()
             && let Some(traces) = self.read_chunks()?
         {
             return Ok(Some(traces));

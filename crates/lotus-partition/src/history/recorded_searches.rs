@@ -22,6 +22,7 @@ pub(crate) struct DaySummary {
     pub day_number: u32,
     report_count: u64,
     pub generations: GenerationList,
+    pub cursors: super::TradeCursors,
     pub is_generation_due: bool,
 }
 
@@ -32,6 +33,7 @@ impl DaySummary {
             day_number: trading_day.get_day_number(),
             report_count: sessions.get_report_count(),
             generations: generations.create_list(),
+            cursors: super::TradeCursors::new(generations.iterate_report_counts()),
             is_generation_due: false,
         }
     }

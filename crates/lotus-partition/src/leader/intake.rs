@@ -46,6 +46,8 @@ impl Intake<'_> {
         nonce: u64,
         mut items: &[u8],
     ) -> postcard::Result<()> {
+        let now = self.leader.partition.system.get_time();
+        self.leader.call_sequencer(|sequencer| sequencer.flush_old_batch(now));
         while !items.is_empty() {
             if !RequestEnvelope::is_first(items) {
                 charge_reductions(1);

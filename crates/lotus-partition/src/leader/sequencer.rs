@@ -25,9 +25,12 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 /// A batch of this size is proposed without waiting for the end of the turn.
 const MAX_BATCH_BYTES: usize = 32 << 10;
+/// A batch of this age takes no request that has arrived since.
+const MAX_BATCH_AGE: Duration = Duration::from_millis(1);
 /// Once a batch has this fraction of `mailbox_capacity`, the rest of the burst goes through the
 /// mailboxes, where cancels come first and firms get equal shares.
 const DIRECT_CAPACITY_DIVISOR: usize = 8;
@@ -49,6 +52,7 @@ pub(crate) struct Sequencer {
     is_low_on_space: bool,
     batch: Vec<u8>,
     batch_command_count: u32,
+    batch_start_time: Time,
     window: CommitWindow,
     saturation: Saturation,
     /// Each firm's cancels, and its mass cancels, since the capacity for cancels became full.
@@ -82,6 +86,7 @@ impl Sequencer {
             is_low_on_space: false,
             batch: Vec::new(),
             batch_command_count: 0,
+            batch_start_time: Time::ZERO,
             window: CommitWindow::default(),
             saturation: Saturation::default(),
             reserve_counts: BTreeMap::new(),
@@ -468,6 +473,14 @@ impl Sequencer {
         }
     }
 
+    /// Proposes a batch that a stall has left open, whose timestamp would backdate further requests.
+    #[inline]
+    pub fn flush_old_batch(&mut self, now: Time) {
+        if now > self.batch_start_time + MAX_BATCH_AGE {
+            self.flush_batch();
+        }
+    }
+
     #[inline(always)]
     fn append_with(&mut self, append_command: impl FnOnce(&mut Vec<u8>)) {
         if self.term.is_none() {
@@ -477,6 +490,7 @@ impl Sequencer {
             // Taken at the first command, so it precedes the deadline of every command.
             let timestamp = self.partition.get_wall_time();
             EntryHeader::Commands { timestamp }.append_to(&mut self.batch);
+            self.batch_start_time = self.partition.system.get_time();
             self.partition.sequencer.wake();
         }
         append_command(&mut self.batch);

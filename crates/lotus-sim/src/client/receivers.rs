@@ -8,6 +8,7 @@ use crate::random::{MILLISECOND, Random, SECOND};
 use lotus_client::{
     Credentials, MoldReceiver, SoupOptions, SoupReceiver, StreamEvent, StreamPosition,
 };
+use lotus_itch::mold::{END_OF_SESSION, Packet};
 use lotus_itch::{Content, SessionName};
 use lotus_types::{PartitionId, SessionId};
 use std::net::SocketAddr;
@@ -18,6 +19,8 @@ pub(crate) struct Receivers {
     /// Each with the time at which it starts.
     soup: Vec<(u64, Driver<SoupReceiver>, StreamRecord)>,
     pub request_count: u64,
+    /// The datagrams that have announced the end of a session.
+    pub session_end_count: u64,
 }
 
 impl Receivers {
@@ -30,7 +33,13 @@ impl Receivers {
         let credentials = Credentials { session: SessionId(0), secret: SECRET };
         let soup_options = SoupOptions::new(addresses, credentials).expect("the login is valid");
         let lines = plan.create_mold_options();
-        let mut receivers = Self { host, mold: Vec::new(), soup: Vec::new(), request_count: 0 };
+        let mut receivers = Self {
+            host,
+            mold: Vec::new(),
+            soup: Vec::new(),
+            request_count: 0,
+            session_end_count: 0,
+        };
         for partition in plan.iterate_partitions() {
             let create_record = |content, day| {
                 let session = SessionName { content, partition, day };
@@ -58,6 +67,9 @@ impl Receivers {
 
     pub fn run(&mut self, network: &mut Network, now: u64) {
         while let Some(datagram) = network.receive_datagram(self.host, now) {
+            let packet = Packet::decode(&datagram.bytes);
+            self.session_end_count +=
+                u64::from(packet.is_ok_and(|it| it.header.count == END_OF_SESSION));
             for (receiver, record) in &mut self.mold {
                 receiver.handle_datagram(now, datagram.source, &datagram.bytes, &mut record.events);
             }

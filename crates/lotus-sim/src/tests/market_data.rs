@@ -1,6 +1,7 @@
 //! MoldUDP64 and SoupBinTCP under faults, and the check of their streams.
 
-use super::scenarios::{PARTITION, ROUND_TRIP, Roles, create_order, find_violations};
+use super::scenarios::{PARTITION, ROUND_TRIP, Roles, create_kill, create_order, find_violations};
+use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::market_data::{MarketDataPlan, check_streams};
 use crate::network::{DatagramFaults, Service, get_address};
@@ -10,7 +11,8 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_itch::soup::{ClientPacket, Login, Password, Username};
 use lotus_options::VenueOptions;
-use lotus_types::{SessionId, Side};
+use lotus_partition::MarketRequest;
+use lotus_types::{SessionId, Side, TradingPhase};
 use std::time::Duration;
 
 fn run_with_loss(loss_percent: u32, script: impl Fn(&mut Simulation, Roles) -> Verdict) {
@@ -41,6 +43,30 @@ fn needs_no_rerequest_while_any_one_replica_is_paused() {
             assert_eq!(count_requests(simulation), initial_count, "{fault:?}");
             simulation.end_fault(&fault);
             Ok(())
+        });
+    }
+}
+
+#[test]
+fn announces_no_end_of_a_session_that_a_returning_replica_has_missed() {
+    let count_ends =
+        |simulation: &Simulation| simulation.receivers.as_ref().unwrap().session_end_count;
+    for (is_paused, role_index) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        run_with_loss(0, |simulation, Roles { successor, third, .. }| {
+            let nodes = vec![[successor, third][role_index]];
+            let fault = if is_paused { Fault::Pause { nodes } } else { create_kill(&nodes) };
+            simulation.start_fault(&fault);
+            simulation.run_for(SECOND)?;
+            execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+            simulation.run_for(2 * SECOND)?;
+            let expected = count_ends(simulation);
+            assert!(expected > 0, "no line has announced the end");
+
+            simulation.end_fault(&fault);
+            simulation.run_for(3 * SECOND)?;
+
+            assert_eq!(count_ends(simulation), expected, "{fault:?}");
+            execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
         });
     }
 }

@@ -2,8 +2,8 @@
 
 use super::handover::set_typical_timing;
 use super::scenarios::{
-    GATEWAY, PARTITION, Roles, create_kill, create_order, find_violations, get_status,
-    list_reports, wait_for_quiet_links,
+    GATEWAY, PARTITION, ROUND_TRIP, Roles, create_kill, create_order, find_violations, get_status,
+    list_reports, send_action_and_wait, wait_for_quiet_links,
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
@@ -310,4 +310,30 @@ fn moves_sessions_off_a_delayed_gateway_only_if_another_is_faster() {
         });
         assert_eq!(violations, [""; 0]);
     }
+}
+
+#[test]
+fn stamps_no_order_with_the_time_of_an_entry_that_was_open_during_a_stall() {
+    const STALL: u64 = 3 * MILLISECOND;
+    let violations = find_violations(0, set_typical_timing, |simulation, Roles { leader, .. }| {
+        // The command opens an entry, which the paused node cannot propose.
+        simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
+            let command = lotus_ledger::Command::SetRules(4);
+            node.find_partition(PARTITION).unwrap().propose_commands(|_, _| [command]);
+        });
+        let pause = Fault::Pause { nodes: vec![leader] };
+        simulation.start_fault(&pause);
+        simulation.run_for(STALL)?;
+        let send_time = crate::clock::WALL_TIME_ORIGIN + simulation.now;
+        send_action_and_wait(simulation, create_order(1, Side::Buy, 10), MILLISECOND)?;
+
+        simulation.end_fault(&pause);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let report = simulation.members[simulation.plan.member_count].reports.last().unwrap();
+        assert!(matches!(report.kind, ReportKind::Accepted { .. }), "{report:?}");
+        assert!(report.timestamp.0 + MILLISECOND >= send_time, "{report:?} precedes {send_time}");
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
 }

@@ -176,6 +176,26 @@ fn ends_the_day_once_and_abandons_the_close_after_an_outage_of_two_nights() {
 }
 
 #[test]
+fn uncrosses_the_close_after_an_outage_that_spans_its_auction() {
+    let adjust_plan = |plan: &mut Plan| {
+        let times = [3, 4, 10, 11, 12, 13].map(|second| second * SECOND);
+        plan.market.calendar = Some(create_calendar(times.into_iter().zip(OVERNIGHT)));
+    };
+    assert_correct(0, adjust_plan, |simulation, _| {
+        for (id, side) in [(1, Side::Buy), (2, Side::Sell)] {
+            send_action(simulation, create_limit_order(id, side, 50, TimeInForce::AtTheClose))?;
+        }
+        run_until(simulation, 2 * SECOND)?;
+
+        run_fault(simulation, &create_kill(&REPLICAS), 3 * SECOND)?;
+        run_until(simulation, 9 * SECOND)?;
+
+        assert_eq!(describe_days(simulation), "closing-auction closing=10 closed");
+        run_until(simulation, 14 * SECOND)
+    });
+}
+
+#[test]
 fn keeps_the_day_and_the_log_time_when_the_leaders_clock_is_a_day_ahead() {
     assert_correct(0, schedule_one_night, |simulation, Roles { leader, .. }| {
         send_action(simulation, create_order(1, Side::Buy, 10))?;

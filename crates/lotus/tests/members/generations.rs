@@ -3,7 +3,9 @@
 use crate::common::run_lotus;
 use crate::quickfix::QuickFix;
 use crate::venue::*;
-use lotus_client::{Client, SessionPosition, Start, SubscriberEvent};
+use lotus_client::{
+    Client, ClientError, SessionPosition, Start, Subscriber, SubscriberEvent, SubscriberOptions,
+};
 use lotus_types::{GenerationId, PartitionId, ReportKind, Side};
 use serde_json::Value;
 use std::path::Path;
@@ -154,6 +156,60 @@ fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
     venue.cluster.stop().unwrap();
     venue.run_operator_command("journal verify", 0);
     assert!(venue.run_operator_command("journal book AAPL --json", 0).contains("\"quantity\":97"));
+}
+
+/// Returns the quantities of today's trades of session 2 after `cursor`, and the last cursor.
+fn poll_trades(venue: &Venue, mut cursor: u64) -> Result<(Vec<u64>, u64), ClientError> {
+    let addresses = venue.cluster.get_config().list_feed_addresses();
+    let options = SubscriberOptions::new(addresses, venue.get_credentials(2));
+    let options = SubscriberOptions { is_drop_copy: true, ..options };
+    let (mut subscriber, mut quantities) = (Subscriber::connect(options, TIMEOUT)?, Vec::new());
+    loop {
+        subscriber.subscribe(get_partition(), Start::Trades { day_number: 1, cursor })?;
+        let page = loop {
+            if let SubscriberEvent::Trades(page) = subscriber.receive(TIMEOUT)?.expect("a page") {
+                break page;
+            }
+        };
+        for trade in &page.trades {
+            let ReportKind::Executed { quantity, .. } = trade.report.kind else { continue };
+            quantities.push(quantity.0);
+        }
+        cursor = page.end.cursor;
+        if page.end.is_last {
+            return Ok((quantities, cursor));
+        }
+    }
+}
+
+/// Waits until the replica that answers has the trades of `expected`, and returns the cursor after them.
+fn wait_for_trades(venue: &Venue, cursor: u64, expected: &[u64]) -> u64 {
+    lotus_testing::retry_until_ok(|| match poll_trades(venue, cursor).unwrap() {
+        (quantities, cursor) if quantities == expected => Ok(cursor),
+        (quantities, _) => Err(format!("the trades are {quantities:?}")),
+    })
+}
+
+#[test]
+fn refuses_the_trade_cursor_of_a_lost_history_and_continues_a_surviving_one() {
+    let (venue, backups) = (Venue::start(), tempfile::tempdir().unwrap());
+    let backup = backups.path().join("backup");
+    venue.run_command(&format!("order new buy AAPL 500 100 --session 1 {RETRIES}"), 0);
+    sell_shares(&venue, 1);
+    let surviving_cursor = wait_for_trades(&venue, 0, &[1]);
+    venue.wait_until_replicated();
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    sell_shares(&venue, 2);
+    let lost_cursor = wait_for_trades(&venue, surviving_cursor, &[2]);
+
+    let venue = restore_venue(venue, &backup);
+    sell_shares(&venue, 50);
+    let new_cursor = wait_for_trades(&venue, surviving_cursor, &[50]);
+    sell_shares(&venue, 60);
+
+    wait_for_trades(&venue, new_cursor, &[60]);
+    let error = format!("{:?}", poll_trades(&venue, lost_cursor).unwrap_err());
+    assert!(error.contains("HistoryLost"), "{error}");
 }
 
 #[test]

@@ -152,6 +152,22 @@ fn quotes_and_resets_the_protection_from_the_command_line() {
 }
 
 #[test]
+fn traces_a_quote_that_has_no_report() {
+    let venue = Venue::start();
+    let [bid, offer] =
+        [OrderId::BID_QUOTE, OrderId::OFFER_QUOTE].map(|id| format!("admin trace {id}"));
+    venue.run_steps(&[
+        ("order quote AAPL 10 99 101 10", 0, "0 sides rejected"),
+        (&bid, 0, "session 0: open"),
+        ("order new buy AAPL 5 101 --session 1", 0, "accepted"),
+        ("order quote AAPL 0 99 102 10", 0, "0 sides rejected"),
+        (&offer, 0, "session 0: canceled"),
+        (&offer, 0, "session 0: open"),
+    ]);
+    assert!(!venue.run_operator_command(&bid, 1).contains("session 0: open"));
+}
+
+#[test]
 fn gives_each_partition_of_one_native_message_the_next_request_id() {
     use lotus_protocol::{ClientMessage, Message, ServerMessage};
     use std::io::{Read, Write};

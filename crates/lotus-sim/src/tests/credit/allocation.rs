@@ -16,11 +16,11 @@ pub(super) fn read_ledgers<R>(simulation: &mut Simulation, read: impl Fn(&Ledger
     [0, 1, 2].map(|id| access_leader(simulation, id, |it| it.access_ledger(&read).unwrap()))
 }
 
-fn create_bid(simulation: &Simulation, value: u64) -> Action {
+pub(super) fn create_bid(simulation: &Simulation, value: u64) -> Action {
     create_order(simulation.now, Side::Buy, UNIT_QUANTITY * value)
 }
 
-fn is_accepted(simulation: &Simulation, action: Action) -> bool {
+pub(super) fn is_accepted(simulation: &Simulation, action: Action) -> bool {
     list_reports(simulation).iter().any(|kind| {
         matches!(*kind, ReportKind::Accepted { order_id, .. } if order_id == action.get_order_id())
     })

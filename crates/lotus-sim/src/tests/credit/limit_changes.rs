@@ -1,10 +1,12 @@
 //! A first or lower credit limit during the day.
 
 use super::allocation::{
-    UNIT_QUANTITY, cancel_bid, get_scope, read_ledgers, run_case, try_bid, wait_for_limits,
+    UNIT_QUANTITY, cancel_bid, create_bid, get_scope, is_accepted, read_ledgers, run_case, try_bid,
+    wait_for_limits,
 };
 use super::*;
-use lotus_types::{LimitKind, ProtectionAction, RiskGroupId, RiskScope};
+use lotus_access::{FirmLimits, ReferenceChange};
+use lotus_types::{LimitKind, ProtectionAction, RiskGroupId, RiskOverrides, RiskScope};
 
 fn send_limit(
     simulation: &mut Simulation,
@@ -106,6 +108,68 @@ fn collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise() {
         assert!(try_bid(simulation, (2, 1), 20)?.is_some());
         Ok(())
     });
+}
+
+fn set_operator_limit(simulation: &mut Simulation, value: u64) -> Verdict {
+    let risk = RiskOverrides { max_traded_notional: Some(value), ..RiskOverrides::default() };
+    let limits = Some(FirmLimits { risk, ..FirmLimits::default() });
+    let change = ReferenceChange::SetFirmLimits(get_scope(simulation).firm, limits);
+    assert!(simulation.change_reference(0, change));
+    simulation.run_for(crate::random::SECOND)
+}
+
+/// The limit is 10. While partition 2 is down, it is raised, used for 9 in partition 0, and set to each
+/// of `lower_limits`. The member then sends bids to partition 2 while that returns.
+fn miss_temporary_raise(set_limit: fn(&mut Simulation, u64) -> Verdict, lower_limits: &[u64]) {
+    let run_script = |simulation: &mut Simulation, delay_ms: u64| {
+        set_limit(simulation, 10)?;
+        wait_for_limits(simulation)?;
+        let kill = create_kill(&[6, 7, 8]);
+        simulation.start_fault(&kill);
+        simulation.run_for(crate::random::SECOND)?;
+        set_limit(simulation, LIMIT as u64)?;
+        assert!(try_bid(simulation, (0, 10), 1)?.is_some());
+        lower_limits.iter().try_for_each(|&value| set_limit(simulation, value))?;
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        simulation.end_fault(&kill);
+        let (symbol, bid) = (simulation.plan.instruments[2].symbol, create_bid(simulation, 3));
+
+        for _ in 0..1000 {
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                member.send_request(symbol, bid, context);
+            });
+            simulation.run_for(2 * MILLISECOND)?;
+        }
+
+        assert!(!is_accepted(simulation, bid), "the returning partition uses withdrawn credit");
+        simulation.wait_until_healthy()?;
+        set_limit(simulation, 13)?;
+        assert!(try_bid(simulation, (2, 3), 50)?.is_some());
+        Ok(())
+    };
+    // Partition 0 asks for its deficit every 200 ms.
+    for delay_ms in [0, 50, 100, 150] {
+        run_case(|simulation| run_script(simulation, delay_ms));
+    }
+}
+
+#[test]
+fn withholds_credit_in_a_partition_that_has_missed_an_operators_temporary_raise() {
+    for lower_limits in [&[10][..], &[12], &[11, 10]] {
+        miss_temporary_raise(set_operator_limit, lower_limits);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the returning partition uses withdrawn credit")]
+fn known_issue_returning_partition_uses_withdrawn_credit() {
+    let set_own_limit = |simulation: &mut Simulation, value| {
+        let is_up = |&id: &u16| simulation.find_leader(PartitionId(id)).is_some();
+        let partition_ids = Vec::from_iter((0..3).filter(is_up));
+        set_limit(simulation, &partition_ids, value)?;
+        simulation.run_for(crate::random::SECOND)
+    };
+    miss_temporary_raise(set_own_limit, &[10]);
 }
 
 #[test]

@@ -150,10 +150,19 @@ fn values_a_sale_in_an_auction_at_the_reference_price_and_not_at_the_best_bid() 
 }
 
 #[test]
-fn trades_a_sale_that_exceeds_the_notional_limit_only_at_the_auction_price() {
-    assert_correct(0, set_limits_only, |simulation, _| {
+fn cancels_each_sale_that_exceeds_the_notional_limit_at_the_auction_price_from_version_5() {
+    uncross_large_sales(4, ("", "pre-open opening=850200 continuous"));
+    uncross_large_sales(5, ("2:canceled 1:canceled", "pre-open opening=200 continuous"));
+}
+
+fn uncross_large_sales(version: u16, (expected_failures, expected_days): (&str, &str)) {
+    let adjust_plan = |plan: &mut Plan| {
+        set_limits_only(plan);
+        plan.control.initial_version = version;
+    };
+    assert_correct(0, adjust_plan, |simulation, _| {
         set_phase(simulation, PreOpen)?;
-        // The price is 30.00, at which order 2 is worth 21 million.
+        // The price is 30.00, at which order 2 is worth 21 million, and 200.00 without that.
         send_orders(simulation, &[(1, Sell, 1, 150_000)])?;
         (10..210).try_for_each(|order_id| send_orders(simulation, &[(order_id, Sell, 2, 1)]))?;
         send_orders(simulation, &[(2, Sell, 3, 700_000), (3, Buy, 3000, 660_000)])?;
@@ -161,8 +170,8 @@ fn trades_a_sale_that_exceeds_the_notional_limit_only_at_the_auction_price() {
         set_phase(simulation, Continuous)?;
         simulation.run_for(ROUND_TRIP)?;
 
-        assert_eq!(describe_failures(simulation), "");
-        assert_eq!(describe_days(simulation), "pre-open opening=850200 continuous");
+        assert_eq!(describe_failures(simulation), expected_failures);
+        assert_eq!(describe_days(simulation), expected_days);
         Ok(())
     });
 }

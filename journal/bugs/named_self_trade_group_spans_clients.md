@@ -1,0 +1,11 @@
+# A named self-trade group spans a firm's risk groups
+
+Status: open; no fix exists in protocol 3
+
+- **Found by:** a review of the fix of [client_cancels_other_clients_orders](client_cancels_other_clients_orders.md).
+- **Symptom:** two sponsored clients of one firm both name the self-trade group 7. The incoming order of one is canceled with `SelfTrade` at the other's resting order, which stays.
+- **Cause:** a named group is a number within the firm, and nothing says who owns it.
+- **No fix exists.** In the first run, the two risk groups are unrelated clients that have chosen the same number, and must trade. In the second, they are two desks of one owner, which has given both that number so that they
+  never trade with each other. The logins, the orders and the log are the same. The venue decides for the second, because a canceled order is reported and can be sent again, and a trade is final.
+  Clients that name no group always trade with each other. Telling the runs apart needs a new field or setting that says whose number it is.
+- **Test:** `known_issue_named_self_trade_group_spans_clients` in `crates/lotus-ledger/src/tests/market_purchases.rs`, which is expected to fail.
