@@ -70,6 +70,7 @@ impl Slot for Bucket {
     }
 }
 
+/// Maps hashes to the slots of another container, which has the keys.
 pub struct HashIndex {
     /// The first bucket of each chain. None is ever removed.
     buckets: Arena<Bucket>,
@@ -82,6 +83,7 @@ pub struct HashIndex {
 }
 
 impl HashIndex {
+    /// Creates an empty index, whose hashes depend on `hash_seed`.
     pub fn new(hash_seed: u64) -> Self {
         let mut buckets = Arena::new();
         buckets.insert(Bucket::EMPTY);
@@ -94,16 +96,17 @@ impl HashIndex {
         }
     }
 
-    pub fn get_entry_count(&self) -> usize {
+    pub(crate) fn get_entry_count(&self) -> usize {
         self.entry_count
     }
 
+    /// Returns the hash of a key of two words.
     #[inline(always)]
     pub fn compute_hash(&self, low: u64, high: u64) -> u32 {
         self.hasher.hash_one(u128::from(high) << 64 | u128::from(low)) as u32
     }
 
-    /// Returns a slot that is likely to be the one with `hash`, or [`NIL`].
+    /// Returns a slot that is likely to be the one with `hash`, or `u32::MAX`.
     #[inline(always)]
     pub fn guess_slot(&self, hash: u32) -> u32 {
         let bucket = &self.buckets[self.select_bucket(hash)];
@@ -112,10 +115,11 @@ impl HashIndex {
     }
 
     #[inline(always)]
-    pub fn prefetch_table(&self) {
+    pub(crate) fn prefetch_table(&self) {
         self.buckets.prefetch_table();
     }
 
+    /// Starts loading the bucket of `hash`.
     #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u32) {
         prefetch(&self.buckets[self.select_bucket(hash)]);
@@ -136,6 +140,7 @@ impl HashIndex {
         }
     }
 
+    /// Adds `slot`, whose key has `hash`.
     #[inline(always)]
     pub fn insert_slot(&mut self, hash: u32, slot: u32) {
         self.insert_entry(hash, slot);
@@ -169,6 +174,7 @@ impl HashIndex {
         }
     }
 
+    /// Removes `slot`, which must have been added with `hash`.
     #[inline(always)]
     pub fn remove_slot(&mut self, hash: u32, slot: u32) {
         let index = self.select_bucket(hash);

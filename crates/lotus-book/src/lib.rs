@@ -56,6 +56,7 @@ pub use command::{BookCommand, BookReply, Preparation};
 pub use encoding::{DecodeError, SNAPSHOT_VERSION};
 pub use event::Event;
 pub use fill_check::MarketPurchase;
+pub use hash_index::HashIndex;
 pub use matching::MATCH_STEP_LENGTH;
 pub use order::RestingOrder;
 pub use owners::Owner;

@@ -5,7 +5,9 @@ use crate::{Downstream, FrameHeader, StreamId};
 use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
 use lotus_ledger::packing::{RecordFields, RequestRecord};
 use lotus_protocol::{ReportFrame, ServerMessage, encode_report};
-use lotus_types::{FirmId, LabeledReport, PartitionId, Report, ReportLabels, SessionId, Symbol};
+use lotus_types::{
+    EncodedReportLabels, FirmId, LabeledReport, PartitionId, Report, SessionId, Symbol,
+};
 
 /// Starts a report that a gateway must decode. Its optional labels follow it, in `postcard`.
 const LABELED_TAG: u8 = PACKED_TAG - 1;
@@ -99,7 +101,7 @@ pub fn append_report(
     stream_number: u64,
     session: SessionId,
     report: &Report,
-    labels: Option<&ReportLabels>,
+    labels: Option<&EncodedReportLabels>,
 ) {
     let is_labeled = labels.is_some();
     let mut header = [if is_labeled { LABELED_TAG } else { PACKED_TAG }; 13];
@@ -107,15 +109,17 @@ pub fn append_report(
     header[5..].copy_from_slice(&stream_number.to_le_bytes());
     output.extend_from_slice(&header);
     encode_report(report, output);
-    if is_labeled {
-        append_encoded(output, &labels);
+    if let Some(labels) = labels {
+        output.push(true.into());
+        output.extend_from_slice(labels.as_bytes());
     }
 }
 
 impl Item for Downstream {
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
         let Self::Report { stream_number, session, report } = self else { return false };
-        append_report(output, *stream_number, *session, &report.report, report.labels.as_deref());
+        let labels = report.labels.as_deref().map(EncodedReportLabels::from);
+        append_report(output, *stream_number, *session, &report.report, labels.as_ref());
         true
     }
 

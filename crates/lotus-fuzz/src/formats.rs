@@ -227,7 +227,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
         action,
         previous_order_ids: [OrderId(1)].into(),
         chain_state: None,
-        label: Some(Box::new(create_label())),
+        label: Some(Box::new((&create_label()).into())),
     });
     let packed_requests = requests.clone().map(|request| RequestCommand {
         previous_order_ids: Box::default(),

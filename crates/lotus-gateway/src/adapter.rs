@@ -6,8 +6,8 @@ use lotus_ledger::CheckpointReply;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, Fork, LabeledReport, OrderId, PartitionId, Report, ReportLabels, Request, RequestId,
-    RequestLabel, Symbol,
+    Action, EncodedRequestLabel, Fork, LabeledReport, OrderId, PartitionId, Report, ReportLabels,
+    Request, RequestId, RequestLabel, Symbol,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -33,7 +33,7 @@ pub(super) struct Adapter {
     /// The front end takes them all before the session's process yields.
     events: VecDeque<MemberEvent>,
     /// The requests in flight, which the firm's windows bound.
-    labels: BTreeMap<RequestId, Box<RequestLabel>>,
+    labels: BTreeMap<RequestId, Box<EncodedRequestLabel>>,
     /// Applies to every part of the latest request in all partitions.
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
@@ -51,7 +51,7 @@ impl Adapter {
         self.labels.into_values()
     }
 
-    pub fn get_label(&self, request_id: RequestId) -> Option<&RequestLabel> {
+    pub fn get_label(&self, request_id: RequestId) -> Option<&EncodedRequestLabel> {
         self.labels.get(&request_id).map(|label| &**label)
     }
 
@@ -80,7 +80,7 @@ impl Adapter {
             _ => return,
         };
         if let Some(label) = self.labels.remove(&request_id) {
-            let label = *label;
+            let label = label.decode();
             self.events.push_back(MemberEvent::Declined { label, reason, retry_after_us });
         }
     }
@@ -128,7 +128,7 @@ impl Member {
         let request_id = self.get_unused_id(min_request_id);
         let (request, now) = (Request { request_id, symbol, action }, self.get_time());
         let adapter = self.adapter.get_or_insert_default();
-        adapter.labels.insert(request_id, Box::new(label));
+        adapter.labels.insert(request_id, Box::new((&label).into()));
         if label.kind.covers_all_partitions() {
             if partition == PartitionId(0) {
                 let throttle = self.throttle.as_ref();

@@ -7,7 +7,8 @@ use super::{
     ProtectionCommand, ReportClaim,
 };
 use lotus_types::{
-    Action, GatewayId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Symbol, Timestamp,
+    Action, EncodedRequestLabel, GatewayId, Instrument, OrderId, RequestId, SessionId, Symbol,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -130,7 +131,7 @@ pub struct RequestCommand {
     #[serde(skip)]
     pub chain_state: Option<Box<ChainState>>,
     /// The identifiers of a FIX request.
-    pub label: Option<Box<RequestLabel>>,
+    pub label: Option<Box<EncodedRequestLabel>>,
 }
 
 /// Identifies one client connection of a session.

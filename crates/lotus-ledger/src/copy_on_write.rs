@@ -98,7 +98,11 @@ impl<T> Index<usize> for SharedVec<T> {
 
 impl<T: Clone> IndexMut<usize> for SharedVec<T> {
     fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut self.0[index / CHUNK_LENGTH][index % CHUNK_LENGTH]
+        let chunk = &mut self.0[index / CHUNK_LENGTH];
+        if !chunk.0.is_unique() {
+            lotus_types::charge_bytes(size_of_val(&chunk[..]));
+        }
+        &mut chunk[index % CHUNK_LENGTH]
     }
 }
 

@@ -170,11 +170,14 @@ impl Ledger {
         let Some((mut request, tail)) = RequestCommand::take_fixed_fields(commands) else {
             return self.apply_other_command(start, step).map(|rest| *commands = rest);
         };
-        if let Some(tail) = tail {
-            tail.complete_command(&mut request)
-                .ok_or(ApplyError::Malformed(step.position.index))?;
+        let Some(tail) = tail else { return self.apply_request(&request, step) };
+        tail.complete_command(&mut request, &mut self.sessions.labels.spare_label)
+            .ok_or(ApplyError::Malformed(step.position.index))?;
+        let result = self.apply_request(&request, step);
+        if request.label.is_some() {
+            self.sessions.labels.spare_label = request.label;
         }
-        self.apply_request(&request, step)
+        result
     }
 
     /// Applies the first of `commands`, which is no request record, and returns the others.

@@ -5,6 +5,7 @@
 
 use super::{Books, EntryHeader, InstrumentIndex, Ledger, RequestCommand};
 use crate::encoding::{Item, PACKED_TAG};
+use crate::labels::LabelPrefetcher;
 use lotus_book::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 use lotus_types::{SessionId, prefetch};
 
@@ -26,6 +27,7 @@ pub(super) struct LookAhead {
     requests: [(SessionId, InstrumentIndex); PREFETCH_ROUND_LENGTH],
     request_count: usize,
     prefetcher: Prefetcher,
+    labels: LabelPrefetcher,
 }
 
 impl Ledger {
@@ -63,7 +65,7 @@ impl LookAhead {
         &mut self,
         start: LogOffset,
         get_entry: &impl Fn(u64) -> Option<&'a [u8]>,
-        Ledger { sessions, instruments, .. }: &Ledger,
+        ledger @ Ledger { sessions, instruments, .. }: &Ledger,
         books: &mut impl Books,
     ) -> bool {
         for &(session, instrument) in &self.requests[..self.request_count] {
@@ -71,6 +73,7 @@ impl LookAhead {
             books.prefetch_book(instrument);
         }
         self.prefetcher.start_round(books.get_pool(), |maker| sessions.prefetch(maker));
+        self.labels.start_round(ledger);
         let (mut end, mut count) = (start.max(self.read_end), 0);
         'reading: while let Some(data) = get_entry(end.0)
             && let Some(mut input) = data.get(end.1..)
@@ -85,7 +88,7 @@ impl LookAhead {
                     break 'reading;
                 }
                 // Reading continues behind any other command once that has been applied.
-                let Some((request, _)) = RequestCommand::take_fixed_fields(&mut input) else {
+                let Some((request, tail)) = RequestCommand::take_fixed_fields(&mut input) else {
                     break 'reading;
                 };
                 let RequestCommand { session, instrument: index, action, .. } = request;
@@ -95,6 +98,9 @@ impl LookAhead {
                 sessions.records.prefetch_shard(session);
                 books.prefetch_address(index);
                 self.prefetcher.add_action(books.get_pool(), index, session, &action);
+                if tail.is_some() {
+                    self.labels.add_request(ledger, &request);
+                }
                 self.requests[count] = (session, index);
                 count += 1;
             }

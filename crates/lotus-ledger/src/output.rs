@@ -2,9 +2,9 @@
 
 use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim, RequestCommand};
 use lotus_types::{
-    AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, GatewayId, Instrument,
-    LabeledReport, OrderChange, ProtectionEvent, Report, ReportLabels, SessionId, Symbol,
-    Timestamp, TradingPhase,
+    AppliedRequest, BookControl, DayBoundary, DropCopy, EncodedReportLabels, FeedMessage,
+    GatewayId, Instrument, LabeledReport, OrderChange, ProtectionEvent, Report, ReportLabels,
+    SessionId, Symbol, Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -124,27 +124,33 @@ pub struct RoutedReport {
     /// What it receives.
     pub report: Report,
     /// The identifiers that a FIX session needs.
-    pub labels: Option<Box<ReportLabels>>,
+    pub labels: Option<Box<EncodedReportLabels>>,
 }
 
 impl RoutedReport {
+    /// Returns the contents of `labels`.
+    #[inline]
+    pub fn decode_labels(&self) -> Option<ReportLabels> {
+        self.labels.as_ref().map(|labels| labels.decode())
+    }
+
     /// Returns the report as message `number` of its firm's drop copy.
     #[inline]
     pub fn to_drop_copy(&self, number: u64) -> DropCopy {
-        let names = self.labels.as_ref().and_then(|labels| labels.get_names().into_boxed());
+        let names = self.decode_labels().and_then(|labels| labels.get_names().into_boxed());
         DropCopy { number, session: self.session, report: self.report, names }
     }
 
     /// Returns the state of the order that the report replaces, trades or cancels.
     pub fn to_order_change(&self, rules_version: u16) -> Option<OrderChange> {
-        let label = self.labels.as_ref().and_then(|labels| labels.order);
+        let label = self.decode_labels().and_then(|labels| labels.order);
         OrderChange::from_report(self.session, self.report.kind, label, rules_version)
     }
 
     /// Returns the report and its labels, without the routing.
     #[inline(always)]
     pub fn to_labeled_report(&self) -> LabeledReport {
-        LabeledReport { report: self.report, labels: self.labels.clone() }
+        LabeledReport { report: self.report, labels: self.decode_labels().map(Box::new) }
     }
 }
 

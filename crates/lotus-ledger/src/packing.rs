@@ -10,7 +10,7 @@
 //! | 2 × 4 or 8 | Request id and order id |
 //! | 4, 4 | Price and quantity, for a new order or a replace |
 //! | 4 or 8 | New order id, for a replace |
-//! | 4, any | Optionally the length of a `Tail`, and that in `postcard` |
+//! | 4, any | Optionally the length of a tail, and that in `postcard` |
 //!
 //! Any bytes after the first are a valid fixed part, so the leader need not decode them.
 //!
@@ -20,8 +20,8 @@
 use crate::encoding::{Item, PACKED_TAG, append_encoded};
 use crate::{ChainState, Command, EntryHeader, RequestCommand};
 use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, RequestId, RequestLabel, SelfTradePrevention,
-    SessionId, Side, TimeInForce, Timestamp,
+    Action, EncodedRequestLabel, OrderId, OrderOptions, Price, Quantity, RequestId,
+    SelfTradePrevention, SessionId, Side, TimeInForce, Timestamp,
 };
 
 const RECORD_BIT: u8 = 0x80;
@@ -59,9 +59,9 @@ const PREVENTIONS: [SelfTradePrevention; 4] = [
 const HEADER_LENGTH: usize = 20;
 const MAX_FIXED_LENGTH: usize = 52;
 
-/// An action that the fixed part cannot hold, the previous order ids, and the label. Since
-/// format 3 a `ChainState` may follow it.
-type Tail = (Option<Action>, Box<[OrderId]>, Option<Box<RequestLabel>>);
+/// A tail starts with an action that the fixed part cannot hold, and the previous order ids. An
+/// optional label follows, and since format 3 a `ChainState` may follow that.
+type TailStart = (Option<Action>, Box<[OrderId]>);
 
 /// Returns the length without the tail of a record whose first byte is `flags`.
 #[inline(always)]
@@ -82,7 +82,7 @@ fn take_parts<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<EncodedTail<
     Some((fixed_part, Some(EncodedTail { bytes: input.split_off(..length)?, flags })))
 }
 
-/// The bytes of a `Tail`, and the first byte of its record.
+/// The bytes of a tail, and the first byte of its record.
 #[derive(Clone, Copy)]
 pub(crate) struct EncodedTail<'a> {
     bytes: &'a [u8],
@@ -90,9 +90,21 @@ pub(crate) struct EncodedTail<'a> {
 }
 
 impl EncodedTail<'_> {
-    #[inline(never)]
-    fn decode(self) -> Option<(Tail, Option<Box<ChainState>>)> {
-        let (tail, mut rest) = postcard::take_from_bytes::<Tail>(self.bytes).ok()?;
+    /// Passes the bytes from the label on, if there is one, to `take_label`, which advances them.
+    #[inline(always)]
+    fn decode(
+        self,
+        take_label: impl FnOnce(&mut &[u8]) -> Option<()>,
+    ) -> Option<(TailStart, Option<Box<ChainState>>)> {
+        let (start, mut rest) = match self.bytes {
+            [0, 0, rest @ ..] => (TailStart::default(), rest),
+            bytes => postcard::take_from_bytes(bytes).ok()?,
+        };
+        match rest.split_off_first()? {
+            0 => {}
+            1 => take_label(&mut rest)?,
+            _ => return None,
+        }
         let mut chain_state = None;
         if !rest.is_empty() && self.flags & KIND_MASK == CANCEL_KIND {
             let state;
@@ -100,16 +112,30 @@ impl EncodedTail<'_> {
             chain_state = Some(state);
         }
         let needs_action = self.flags & KIND_MASK == OTHER_KIND;
-        (rest.is_empty() && tail.0.is_some() == needs_action).then_some((tail, chain_state))
+        (rest.is_empty() && start.0.is_some() == needs_action).then_some((start, chain_state))
     }
 
-    /// Adds the tail to `command`, which has the fields of the fixed part.
     #[inline(never)]
-    pub fn complete_command(self, command: &mut RequestCommand) -> Option<()> {
+    fn check_encoding(self) -> Option<()> {
+        self.decode(|input| { EncodedRequestLabel::EMPTY }.read_from(input)).map(drop)
+    }
+
+    /// Adds the tail to `command`, which has the fields of the fixed part. A label takes the
+    /// allocation of `spare_label`, if there is one.
+    #[inline(never)]
+    pub fn complete_command(
+        self,
+        command: &mut RequestCommand,
+        spare_label: &mut Option<Box<EncodedRequestLabel>>,
+    ) -> Option<()> {
         let action;
-        ((action, command.previous_order_ids, command.label), command.chain_state) =
-            self.decode()?;
-        command.action = action.unwrap_or(command.action);
+        ((action, command.previous_order_ids), command.chain_state) = self.decode(|input| {
+            let label = spare_label.take().unwrap_or_else(|| Box::new(EncodedRequestLabel::EMPTY));
+            command.label.insert(label).read_from(input)
+        })?;
+        if let Some(action) = action {
+            command.action = action;
+        }
         Some(())
     }
 }
@@ -130,7 +156,7 @@ impl<'a> RequestRecord<'a> {
     pub fn take_from(input: &mut &'a [u8]) -> Option<Self> {
         let bytes = *input;
         if let (_, Some(tail)) = take_parts(input)? {
-            tail.decode()?;
+            tail.check_encoding()?;
         }
         Some(Self(&bytes[..bytes.len() - input.len()]))
     }
@@ -242,7 +268,7 @@ pub struct RecordFields<'a> {
     pub action: &'a Action,
     pub previous_order_ids: &'a [OrderId],
     pub chain_state: Option<&'a ChainState>,
-    pub label: Option<&'a RequestLabel>,
+    pub label: Option<&'a EncodedRequestLabel>,
 }
 
 impl<'a> From<&'a RequestCommand> for RecordFields<'a> {
@@ -286,7 +312,8 @@ impl RecordFields<'_> {
             let action = (kind == OTHER_KIND).then_some(self.action);
             let start = output.len();
             output.extend_from_slice(&[0; 4]);
-            append_encoded(output, &(action, self.previous_order_ids, self.label));
+            append_encoded(output, &(action, self.previous_order_ids, self.label.is_some()));
+            self.label.inspect(|label| output.extend_from_slice(label.as_bytes()));
             self.chain_state.inspect(|state| append_encoded(output, state));
             let (length, tail) = output[start..].split_at_mut(4);
             length.copy_from_slice(&(tail.len() as u32).to_le_bytes());
@@ -311,7 +338,7 @@ impl RequestCommand {
     fn take_record(input: &mut &[u8]) -> Option<Self> {
         let (mut command, tail) = Self::take_fixed_fields(input)?;
         if let Some(tail) = tail {
-            tail.complete_command(&mut command)?;
+            tail.complete_command(&mut command, &mut None)?;
         }
         Some(command)
     }

@@ -16,7 +16,7 @@ const SHARD_BIT_COUNT: u32 = 7;
 const SHARD_COUNT: usize = 1 << SHARD_BIT_COUNT;
 
 /// A record that contains its key. Its alignment should keep it within one cache line.
-pub(super) trait SessionKey: Copy {
+pub(super) trait SessionKey: Clone {
     fn get_session(&self) -> SessionId;
 }
 
@@ -83,8 +83,13 @@ impl<T: SessionKey> Shard<T> {
     #[cold]
     fn resize(&mut self, slot_count: usize) {
         let slots = (0..slot_count).map(|_| None).collect();
-        for record in std::mem::replace(self, Self::Owned(slots)).iter().flatten() {
-            *self.find_slot_mut(record.get_session()) = Some(*record);
+        let old_slots = match std::mem::replace(self, Self::Owned(slots)) {
+            Self::Owned(slots) => slots,
+            Self::Shared(slots) => Arc::unwrap_or_clone(slots),
+        };
+        for record in old_slots.into_iter().flatten() {
+            let slot = self.find_slot_mut(record.get_session());
+            *slot = Some(record);
         }
     }
 
@@ -167,7 +172,8 @@ impl<T: SessionKey> SessionMap<T> {
 
     /// Inserts `record`, or replaces the one of its session.
     pub fn insert(&mut self, record: T) {
-        *self.get_or_insert(record) = record;
+        let slot = self.get_or_insert(record.clone());
+        *slot = record;
     }
 
     /// Lets the next clone share the slots.

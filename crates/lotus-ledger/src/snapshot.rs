@@ -34,6 +34,7 @@ impl Ledger {
         self.sessions.idle_sessions.share_slots();
         self.sessions.initial_positions.share_slots();
         self.sessions.id_history.last_entries.share_slots();
+        self.sessions.labels.recent_orders.sessions.share_slots();
         lotus_types::charge_reductions(100);
         Box::new(self.clone())
     }
@@ -66,7 +67,9 @@ impl Replay {
     /// Returns the state before the first entry.
     pub fn new(hash_seed: u64) -> Self {
         let books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
-        Self { ledger: Ledger::default(), books }
+        let mut ledger = Ledger::default();
+        ledger.sessions.labels.orders.build_index(hash_seed);
+        Self { ledger, books }
     }
 
     /// Encodes the version, the ledger and each book with its length. Equal states give equal bytes.
@@ -120,6 +123,7 @@ impl Replay {
     pub fn decode_snapshot(bytes: &[u8], hash_seed: u64) -> Result<Self, String> {
         let (version, mut ledger, mut remaining) = Self::split_snapshot(bytes)?;
         ledger.rebuild_indexes();
+        ledger.sessions.labels.orders.build_index(hash_seed);
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         books.pool.rules_version = ledger.rules_version;
         books.pool.max_fill_count = ledger.work_limits.max_fill_count;

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// The longest [`ClientOrderId`], in bytes. A UUID has 36.
 pub const MAX_CLIENT_ORDER_ID_LENGTH: usize = 40;
 
+/// The digits of 2^63.
+const MIN_NATIVE_ID_LENGTH: usize = 19;
+
 /// A member's text name for an order or a request.
 pub type ClientOrderId = ArrayString<MAX_CLIENT_ORDER_ID_LENGTH>;
 
@@ -30,7 +33,7 @@ impl OrderId {
     pub fn parse_native_id(text: &str) -> Option<Self> {
         let is_native =
             |number: &u64| i64::try_from(*number).is_err() && number.to_string() == text;
-        text.parse().ok().filter(is_native).map(Self)
+        (text.len() >= MIN_NATIVE_ID_LENGTH).then(|| text.parse().ok())?.filter(is_native).map(Self)
     }
 
     /// Returns the id that the decimal form of this one has as a `ClOrdID`, if that differs.

@@ -10,6 +10,7 @@ mod cache;
 mod credit;
 mod date;
 mod disconnect;
+mod encoded_label;
 mod encoding;
 mod feed;
 mod fork;
@@ -39,6 +40,9 @@ pub use cache::prefetch;
 pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};
 pub use date::{BusinessDate, DateError};
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
+pub use encoded_label::{
+    EncodedOrderLabel, EncodedReportLabels, EncodedRequestLabel, OrderLabelFields, ReportDetails,
+};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::{Fork, GenerationId, GenerationList, SiteToken};

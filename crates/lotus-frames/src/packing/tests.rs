@@ -153,7 +153,7 @@ fn list_requests(base: u64, side: Side) -> Vec<RequestCommand> {
             action,
             previous_order_ids: vec![OrderId(base); id_count].into(),
             chain_state: None,
-            label: label.map(Box::new),
+            label: label.map(|it| Box::new((&it).into())),
         })
     };
     list_actions(base, side).into_iter().flat_map(create_requests).collect()

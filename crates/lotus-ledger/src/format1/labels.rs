@@ -17,7 +17,7 @@ impl From<LabelTable> for labels::LabelTable {
     fn from(old: LabelTable) -> Self {
         Self {
             orders: (old.orders.into_iter())
-                .map(|(key, label)| (key, lotus_types::OrderLabel::from(label).into()))
+                .map(|(key, label)| (key, (&lotus_types::OrderLabel::from(label)).into()))
                 .collect(),
             session_filter: old.session_filter,
             ..Self::default()

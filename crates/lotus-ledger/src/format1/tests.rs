@@ -42,7 +42,7 @@ fn starts_later_rules_at_the_logged_command_and_keeps_them_in_snapshots() {
 /// Collects the `is_format_1` of each report.
 impl OutputSink for Vec<bool> {
     fn handle_report(&mut self, report: &RoutedReport) {
-        self.push(report.labels.as_ref().is_some_and(|labels| labels.is_format_1));
+        self.push(report.decode_labels().is_some_and(|labels| labels.is_format_1));
     }
 }
 

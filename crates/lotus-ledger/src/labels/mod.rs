@@ -1,14 +1,19 @@
 //! The text names of a partition's live orders, so that any gateway can name an order in a report.
 
+mod live_orders;
+mod prefetch;
 mod recent_orders;
 
-use crate::copy_on_write::{Shared, SharedMap};
+pub(crate) use prefetch::LabelPrefetcher;
+
 use crate::session_filter::SessionFilter;
 use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
+use live_orders::LiveOrders;
 use lotus_types::{
-    Account, Action, OrderId, OrderLabel, ProtectionAction, RejectReason, Report, ReportKind,
-    ReportLabels, RequestId, RequestKind, RequestLabel, SessionId, Symbol, TargetState,
+    Action, EncodedOrderLabel, EncodedReportLabels, EncodedRequestLabel, OrderId, OrderLabel,
+    OrderLabelFields, ProtectionAction, RejectReason, Report, ReportDetails, ReportKind, RequestId,
+    RequestKind, SessionId, Symbol, TargetState,
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
@@ -18,13 +23,15 @@ const MAX_LOOKUP_COUNT: usize = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LabelTable {
-    /// The labels are outside the trees, whose changes would otherwise move kilobytes.
-    pub(crate) orders: SharedMap<(SessionId, OrderId, Symbol), Shared<OrderLabel>>,
+    pub(crate) orders: LiveOrders,
     /// The sessions that have sent a label, so that the reports of the others skip the tree.
     pub(crate) session_filter: SessionFilter,
     /// The labeled request that is being applied, until its outcome is reported.
     #[serde(skip)]
     pub(crate) request: Option<PendingRequest>,
+    /// The allocation of the last request's label, for the next one.
+    #[serde(skip)]
+    pub(crate) spare_label: Option<Box<EncodedRequestLabel>>,
     /// Has each session that has sent a label in format 2.
     pub(crate) recent_orders: RecentOrderTable,
     pub(crate) _has_format_2_rules: RemovedIn<4, bool>,
@@ -36,7 +43,7 @@ pub(crate) struct LabelTable {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PendingRequest {
     key: (SessionId, Option<RequestId>),
-    label: RequestLabel,
+    label: EncodedRequestLabel,
     previous_order_ids: Box<[OrderId]>,
 }
 
@@ -48,12 +55,12 @@ impl crate::Ledger {
         order_id: OrderId,
         symbol: Symbol,
     ) -> Option<OrderLabel> {
-        self.sessions.labels.orders.get(&(session, order_id, symbol)).map(|label| **label)
+        self.sessions.labels.orders.get(&(session, order_id, symbol)).map(EncodedOrderLabel::decode)
     }
 }
 
 impl LabelTable {
-    pub fn start_request(&mut self, command: &RequestCommand, label: &RequestLabel) {
+    pub fn start_request(&mut self, command: &RequestCommand, label: &EncodedRequestLabel) {
         self.session_filter.insert(command.session);
         self.request = Some(PendingRequest {
             key: (command.session, Some(command.request_id)),
@@ -70,10 +77,10 @@ impl LabelTable {
             (command.label.as_ref().filter(|_| self.rules_version >= 3)?, command.action);
         let (order_id, name) = match &mut action {
             Action::Cancel { order_id, .. } | Action::Replace { order_id, .. } => {
-                (order_id, &label.original_client_order_id)
+                (order_id, label.get_original_client_order_id())
             }
             Action::Protection(ProtectionAction::OrderStatus { order_id }) => {
-                (order_id, &label.client_order_id)
+                (order_id, label.get_client_order_id())
             }
             _ => return None,
         };
@@ -130,32 +137,28 @@ impl LabelTable {
     fn set_labels(&mut self, routed: &mut RoutedReport) {
         let (session, report) = (routed.session, &routed.report);
         lotus_types::charge_reductions(2 * usize::from(self.session_filter.may_contain(session)));
-        let pending =
-            self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
+        let is_outcome = self
+            .request
+            .as_ref()
+            .is_some_and(|it| it.key == (session, report.kind.get_request_id()));
         // Every report of a mass status, and every rejection in a mass quote, repeats the request's label.
         let is_part = matches!(
             report.kind,
             ReportKind::OrderStatus { .. } | ReportKind::QuoteRejected { .. }
         );
-        let request = pending
-            .as_ref()
-            .or(self.request.as_ref().filter(|request| is_part && request.key.0 == session));
-        let request = request.map(|request| request.label);
-        let replaced_name = match (report.kind, request) {
-            (ReportKind::Replaced { order_id, .. }, None) if self.rules_version >= 3 => self
-                .orders
-                .get(&(session, order_id, report.symbol))
-                .map(|order| order.client_order_id),
-            _ => None,
-        };
-        let order = self.update_order(session, report, request.as_ref());
-        let mut labels = ReportLabels {
-            request,
-            order,
-            replaced_name,
-            is_format_1: self.rules_version < 2,
-            ..Default::default()
-        };
+        let pending =
+            self.request.as_ref().filter(|it| is_outcome || is_part && it.key.0 == session);
+        let request = pending.map(|request| &request.label);
+        let mut details = (self.rules_version < 2)
+            .then(|| ReportDetails { is_format_1: true, ..Default::default() });
+        if let (ReportKind::Replaced { order_id, .. }, None) = (&report.kind, request)
+            && self.rules_version >= 3
+            && let Some(order) = self.orders.get(&(session, *order_id, report.symbol))
+        {
+            details.get_or_insert_default().replaced_name = Some(order.decode().client_order_id);
+        }
+        let mut order = self.orders.update_order(session, report, request, self.rules_version);
+        let has_labels = request.is_some() || order.is_some() || self.rules_version < 2;
         let has_recent_orders = match request {
             Some(_) if self.rules_version >= 2 => {
                 let is_first =
@@ -165,23 +168,25 @@ impl LabelTable {
             }
             _ => self.recent_orders.find_session(session).is_some(),
         };
-        match (pending, report.kind) {
+        match (pending.filter(|_| is_outcome), &report.kind) {
             _ if !has_recent_orders => {}
             (Some(request), ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. }) => {
                 // A replace is also rejected in a delisted instrument, where its order has existed.
-                labels.target = match request.label.kind {
+                details.get_or_insert_default().target = match request.label.kind {
                     RequestKind::Replace(_) => TargetState::Unknown,
                     _ => TargetState::NeverEntered,
                 };
             }
-            (Some(request), ReportKind::Rejected { order_id, .. })
+            (Some(request), &ReportKind::Rejected { order_id, .. })
                 if !matches!(request.label.kind, RequestKind::New(_)) =>
             {
-                let order_ids = std::iter::once(order_id).chain(request.previous_order_ids);
-                (labels.order, labels.target) = self.find_target(session, report.symbol, order_ids);
+                let previous_ids = request.previous_order_ids.iter().copied();
+                let order_ids = std::iter::once(order_id).chain(previous_ids);
+                (order, details.get_or_insert_default().target) =
+                    self.find_target(session, report.symbol, order_ids);
             }
             _ => {
-                let alias = request.and_then(|request| self.find_alias(session, report, &request));
+                let alias = request.and_then(|request| self.find_alias(session, report, request));
                 self.recent_orders.handle_report(
                     session,
                     report,
@@ -190,8 +195,11 @@ impl LabelTable {
                 );
             }
         }
-        routed.labels =
-            (request.is_some() || order.is_some() || labels.is_format_1).then(|| Box::new(labels));
+        routed.labels = has_labels
+            .then(|| EncodedReportLabels::create_boxed(request, order.as_ref(), details.as_ref()));
+        if is_outcome {
+            self.request = None;
+        }
     }
 
     /// Returns the id of a cancel or replace that ends its order. That is the order's last name,
@@ -200,12 +208,13 @@ impl LabelTable {
         &self,
         session: SessionId,
         report: &Report,
-        request: &RequestLabel,
+        request: &EncodedRequestLabel,
     ) -> Option<OrderId> {
         let ends_order = self.rules_version >= 3
             && matches!(report.kind, ReportKind::Canceled { .. })
             && matches!(request.kind, RequestKind::Cancel | RequestKind::Replace(_));
-        let alias = ends_order.then(|| OrderId::from_client_order_id(&request.client_order_id));
+        let alias =
+            ends_order.then(|| OrderId::from_client_order_id(request.get_client_order_id()));
         alias.filter(|&alias| !self.orders.contains_key(&(session, alias, report.symbol)))
     }
 
@@ -215,10 +224,9 @@ impl LabelTable {
         session: SessionId,
         symbol: Symbol,
         mut order_ids: impl Iterator<Item = OrderId>,
-    ) -> (Option<OrderLabel>, TargetState) {
+    ) -> (Option<EncodedOrderLabel>, TargetState) {
         let recent_orders = self.recent_orders.find_session(session).expect("the caller found it");
-        let find_label =
-            |order_id| self.orders.get(&(session, order_id, symbol)).map(|label| **label);
+        let find_label = |order_id| self.orders.get(&(session, order_id, symbol)).cloned();
         let target = order_ids.by_ref().take(MAX_LOOKUP_COUNT).find_map(|order_id| {
             let live_id = find_label(order_id).map(|_| Resolution::Renamed(order_id));
             Some(match live_id.or_else(|| recent_orders.resolve_id(order_id, symbol))? {
@@ -231,24 +239,32 @@ impl LabelTable {
             None => (None, recent_orders.get_default_state()),
         })
     }
+}
 
+impl LiveOrders {
+    /// Follows the change of `report` to its order, and returns that order's label.
+    #[inline(always)]
     fn update_order(
         &mut self,
         session: SessionId,
         report: &Report,
-        request: Option<&RequestLabel>,
-    ) -> Option<OrderLabel> {
+        request: Option<&EncodedRequestLabel>,
+        rules_version: u16,
+    ) -> Option<EncodedOrderLabel> {
         let get_key = |order_id| (session, order_id, report.symbol);
-        let (mut terms, mut account) = (None, Account::new());
-        let mut name = request.map(|request| request.client_order_id);
+        let (mut terms, mut account) = (None, &b""[..]);
+        let texts = request.map(EncodedRequestLabel::get_texts);
+        let mut name = texts.map(|[name, ..]| name);
+        let (decimal_name, decimal_account, previous_label);
         let (order_id, entry_sequence, price, has_executed) = match report.kind {
             ReportKind::Accepted { order_id, sequence, price, time_in_force, options, .. } => {
                 terms = Some((time_in_force, options));
                 // The drop copy and the trade file need the description of a native order too.
                 if name.is_none() && options.terms.has_description() {
-                    name = order_id.0.to_string().parse().ok();
                     let number = Some(options.terms.account_number).filter(|&number| number > 0);
-                    account = number.and_then(|it| it.to_string().parse().ok()).unwrap_or_default();
+                    decimal_name = order_id.0.to_string();
+                    decimal_account = number.map(|it| it.to_string()).unwrap_or_default();
+                    (name, account) = (Some(decimal_name.as_bytes()), decimal_account.as_bytes());
                 }
                 (order_id, sequence, price, false)
             }
@@ -260,26 +276,30 @@ impl LabelTable {
                 executed_quantity,
                 ..
             } => {
-                let previous = self.orders.remove(&get_key(order_id)).map(|label| *label);
+                previous_label = self.remove(&get_key(order_id));
+                let previous = previous_label.as_ref().map(EncodedOrderLabel::get_fields);
                 if let Some(previous) = previous {
                     (terms, account) = (previous.terms, previous.account);
-                    if self.rules_version >= 3 && name.is_none() {
-                        name = match new_order_id == order_id {
-                            true => Some(previous.client_order_id),
-                            false => new_order_id.0.to_string().parse().ok(),
-                        };
+                    if rules_version >= 3 && name.is_none() {
+                        decimal_name = new_order_id.0.to_string();
+                        name = Some(match new_order_id == order_id {
+                            true => previous.client_order_id,
+                            false => decimal_name.as_bytes(),
+                        });
                     }
                 }
                 let entry_sequence = previous.map_or(sequence, |order| order.entry_sequence);
                 (new_order_id, entry_sequence, Some(price), executed_quantity.0 > 0)
             }
             ReportKind::Executed { order_id, open_quantity, .. } if open_quantity.0 > 0 => {
-                let order = self.orders.get_mut(&get_key(order_id))?;
-                order.has_executed = true;
-                return Some(**order);
+                let fields = self.get(&get_key(order_id))?.get_fields();
+                let order =
+                    EncodedOrderLabel::from(OrderLabelFields { has_executed: true, ..fields });
+                self.insert(get_key(order_id), order.clone());
+                return Some(order);
             }
             ReportKind::Executed { order_id, .. } | ReportKind::Canceled { order_id, .. } => {
-                return self.orders.remove(&get_key(order_id)).map(|label| *label);
+                return self.remove(&get_key(order_id));
             }
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
@@ -290,7 +310,7 @@ impl LabelTable {
             | ReportKind::TradeBroken(_) => return None,
             // The live order with the id of a rejected new order is another one.
             ReportKind::Rejected { .. }
-                if self.rules_version >= 3
+                if rules_version >= 3
                     && request
                         .is_some_and(|request| matches!(request.kind, RequestKind::New(_))) =>
             {
@@ -299,17 +319,20 @@ impl LabelTable {
             ReportKind::Rejected { order_id, .. }
             | ReportKind::Triggered { order_id, .. }
             | ReportKind::OrderStatus { order_id, .. } => {
-                return self.orders.get(&get_key(order_id)).map(|label| **label);
+                return self.get(&get_key(order_id)).cloned();
             }
         };
         let client_order_id = name?;
-        let account = request
-            .map(|request| request.account)
-            .filter(|named| !named.is_empty())
-            .unwrap_or(account);
-        let order =
-            OrderLabel { client_order_id, entry_sequence, price, has_executed, account, terms };
-        self.orders.insert(get_key(order_id), order.into());
+        let account = texts.map(|[.., it]| it).filter(|named| !named.is_empty()).unwrap_or(account);
+        let order = EncodedOrderLabel::from(OrderLabelFields {
+            client_order_id,
+            entry_sequence,
+            price,
+            has_executed,
+            account,
+            terms,
+        });
+        self.insert(get_key(order_id), order.clone());
         Some(order)
     }
 }

@@ -1,9 +1,9 @@
 //! The final states of each session's recent orders, for a cancel or status request that is too late.
 
-use crate::copy_on_write::SharedMap;
+use crate::session_map::{SessionKey, SessionMap};
 use lotus_types::{
-    CancelReason, FinalStatus, FinishedOrder, MarkedSide, OrderId, OrderLabel, Quantity, Report,
-    ReportKind, SessionId, Side, Symbol, TargetState,
+    CancelReason, EncodedOrderLabel, FinalStatus, FinishedOrder, MarkedSide, OrderId, Quantity,
+    Report, ReportKind, SessionId, Side, Symbol, TargetState,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -32,7 +32,7 @@ const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "14 Ki
 /// ones, and a busy one cannot displace more than its share.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentOrderTable {
-    sessions: SharedMap<SessionId, RecentOrders>,
+    pub(crate) sessions: SessionMap<RecentOrders>,
     /// The sessions that have entries, starting with the next to lose one.
     eviction_queue: VecDeque<SessionId>,
     pub(crate) entry_count: usize,
@@ -41,13 +41,23 @@ pub(crate) struct RecentOrderTable {
 impl RecentOrderTable {
     /// Starts following `session` unless it is followed already. `is_complete` says that it has had no report.
     pub(super) fn insert_session(&mut self, session: SessionId, is_complete: bool) {
-        if !self.sessions.contains_key(&session) {
-            self.sessions.insert(session, RecentOrders { entries: VecDeque::new(), is_complete });
+        if self.sessions.get(session).is_none() {
+            self.sessions.insert(RecentOrders { session, entries: VecDeque::new(), is_complete });
+        }
+    }
+
+    /// Starts loading the end of the session's entries.
+    #[inline]
+    pub(super) fn prefetch_entries(&self, session: SessionId) {
+        if let Some(orders) = self.sessions.get(session) {
+            orders.entries.back().map(lotus_types::prefetch);
+            // At the capacity, the next entries take the slots just before this one.
+            orders.entries.front().map(lotus_types::prefetch);
         }
     }
 
     pub(super) fn find_session(&self, session: SessionId) -> Option<&RecentOrders> {
-        self.sessions.get(&session)
+        self.sessions.get(session)
     }
 
     /// `alias` is another id of the order, if `report` ends it.
@@ -55,10 +65,10 @@ impl RecentOrderTable {
         &mut self,
         session: SessionId,
         report: &Report,
-        (label, alias): (Option<&OrderLabel>, Option<OrderId>),
+        (label, alias): (Option<&EncodedOrderLabel>, Option<OrderId>),
         rules_version: u16,
     ) {
-        let Some(orders) = self.sessions.get_mut(&session) else { return };
+        let Some(orders) = self.sessions.get_mut(session) else { return };
         let (old_count, capacity) = (orders.entries.len(), get_capacity(rules_version));
         orders.handle_report(report, (label, alias), rules_version);
         if let Some(excess_count @ 1..) = orders.entries.len().checked_sub(capacity) {
@@ -72,7 +82,7 @@ impl RecentOrderTable {
         }
         while self.entry_count > PARTITION_CAPACITY
             && let Some(session) = self.eviction_queue.pop_front()
-            && let Some(RecentOrders { entries, is_complete }) = self.sessions.get_mut(&session)
+            && let Some(RecentOrders { entries, is_complete, .. }) = self.sessions.get_mut(session)
         {
             entries.pop_front();
             (self.entry_count, *is_complete) = (self.entry_count - 1, false);
@@ -87,11 +97,18 @@ impl RecentOrderTable {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct RecentOrders {
+pub(crate) struct RecentOrders {
+    session: SessionId,
     /// Oldest first.
     entries: VecDeque<((OrderId, Symbol), Resolution)>,
     /// Whether every id without an entry or a live label has never been used.
     is_complete: bool,
+}
+
+impl SessionKey for RecentOrders {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
 }
 
 impl RecentOrders {
@@ -99,7 +116,7 @@ impl RecentOrders {
     fn handle_report(
         &mut self,
         report: &Report,
-        (label, alias): (Option<&OrderLabel>, Option<OrderId>),
+        (label, alias): (Option<&EncodedOrderLabel>, Option<OrderId>),
         rules_version: u16,
     ) {
         if let ReportKind::Replaced { order_id, new_order_id, .. } = report.kind {
@@ -152,7 +169,7 @@ impl RecentOrders {
 
 fn find_final_state(
     kind: ReportKind,
-    label: &OrderLabel,
+    label: &EncodedOrderLabel,
     rules_version: u16,
 ) -> Option<(OrderId, TargetState)> {
     use ReportKind::{Canceled, Executed};
@@ -175,6 +192,7 @@ fn find_final_state(
     else {
         return None;
     };
+    let label = label.get_fields();
     let status = match kind {
         Canceled { reason: CancelReason::Expired, .. } => FinalStatus::Expired,
         Canceled { .. } => FinalStatus::Canceled,
@@ -220,9 +238,9 @@ mod tests {
         }
 
         let lengths: Vec<_> =
-            table.sessions.list_entries().iter().map(|(_, orders)| orders.entries.len()).collect();
+            table.sessions.list_records().iter().map(|orders| orders.entries.len()).collect();
         let capacities =
-            table.sessions.list_entries().into_iter().map(|(_, orders)| orders.entries.capacity());
+            table.sessions.list_records().into_iter().map(|orders| orders.entries.capacity());
         assert_eq!(lengths.iter().sum::<usize>(), PARTITION_CAPACITY);
         assert!(capacities.sum::<usize>() <= 2 * PARTITION_CAPACITY);
         assert!(lengths.last() >= Some(&(CAPACITY - 1)));

@@ -93,7 +93,8 @@ struct LabelingSink<'a, S> {
 
 impl<S: OutputSink> OutputSink for LabelingSink<'_, S> {
     fn handle_report(&mut self, routed: &RoutedReport) {
-        let labels = (self.labels != ReportLabels::default()).then(|| Box::new(self.labels));
+        let labels =
+            (self.labels != ReportLabels::default()).then(|| Box::new((&self.labels).into()));
         self.sink.handle_report(&RoutedReport { labels, ..*routed });
     }
 }

@@ -74,9 +74,10 @@ impl Venue {
         let Command::Request(mut request) = create_request(session, 0, action) else {
             unreachable!()
         };
-        (request.request_id, request.label) = (RequestId(self.request_count), label.map(Box::new));
+        (request.request_id, request.label) =
+            (RequestId(self.request_count), label.map(|it| Box::new((&it).into())));
         self.apply_commands([Command::Request(request)]);
-        self.output.reports.last().unwrap().labels.as_deref().copied().unwrap_or_default()
+        self.output.reports.last().unwrap().decode_labels().unwrap_or_default()
     }
 
     fn enter_order(&mut self, session: u32, terms: (Side, u64, u64)) {

@@ -40,7 +40,7 @@ impl Output {
                 "    {} {:?} {:?}\n",
                 it.session,
                 it.report.kind,
-                it.labels.as_ref().map(|it| it.get_names())
+                it.decode_labels().map(|it| it.get_names())
             )
         });
         let events =

@@ -193,14 +193,14 @@ fn finds_the_native_order_with_a_high_id_that_a_fix_cancel_names() {
     let native_id = OrderId(1 << 63);
     let hashed_id = native_id.hash_decimal_name().unwrap();
     let mut cancel = create_request(1, create_cancel(hashed_id.0));
-    cancel.label = Some(Box::new(RequestLabel {
+    cancel.label = Some(Box::new(lotus_types::EncodedRequestLabel::from(&RequestLabel {
         kind: RequestKind::Cancel,
         message_number: 1,
         side: None,
         client_order_id: Default::default(),
         original_client_order_id: ClientOrderId::from(&native_id.0.to_string()).unwrap(),
         account: Default::default(),
-    }));
+    })));
 
     let actual =
         [native_id, hashed_id, OrderId(1)].map(|live_id| find_live_id(&cancel, |id| id == live_id));

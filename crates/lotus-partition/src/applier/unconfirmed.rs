@@ -75,7 +75,7 @@ pub(super) fn list_requests(
                 && let Some(symbol) = find_changed_symbol(&request, instruments)
             {
                 let RequestCommand { session, request_id, action, label, .. } = request;
-                let client_order_id = label.map(|label| label.client_order_id.to_string());
+                let client_order_id = label.map(|label| label.decode().client_order_id.to_string());
                 requests.push(UnconfirmedRequest {
                     index,
                     timestamp,

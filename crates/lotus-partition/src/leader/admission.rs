@@ -92,7 +92,7 @@ pub(crate) fn find_live_id(
 ) -> Option<OrderId> {
     // The gateway has hashed the decimal id of a native order like a `ClOrdID`.
     let native_id = (cancel.label.as_ref())
-        .and_then(|label| OrderId::parse_native_id(&label.original_client_order_id));
+        .and_then(|label| OrderId::parse_native_id(label.get_original_client_order_id()));
     iterate_order_ids(cancel)
         .take(1 + cancel.get_valid_previous_ids().len())
         .chain(native_id)

@@ -284,7 +284,7 @@ impl Streams {
         *count += 1;
         if *count <= REPLAY_CHUNK_LENGTH {
             charge_reductions(1);
-            let report = LabeledReport { report: routed.report, labels: routed.labels.clone() };
+            let report = routed.to_labeled_report();
             self.unsent_reports.push((routed.session, report));
         }
     }

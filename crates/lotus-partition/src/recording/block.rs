@@ -239,6 +239,11 @@ impl FieldWriter {
     }
 
     #[cold]
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.buffer[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
+    }
+
     fn write_value(&mut self, value: &impl Serialize) {
         let bytes = postcard::to_slice(value, &mut self.buffer[self.length..]);
         self.length += bytes.expect("a record fits").len();
@@ -330,7 +335,7 @@ impl BlockEncoder {
             writer.write_value(&report.kind);
         }
         if let Some(labels) = &routed.labels {
-            writer.write_value(labels);
+            writer.write_bytes(labels.as_bytes());
             writer.buffer[tag_offset] |= tag::HAS_LABELS;
         }
     }

@@ -48,8 +48,8 @@ impl Key {
     }
 
     /// Selects the answers to the FIX requests with this `ClOrdID`.
-    pub fn from_request_name(name: &str) -> Self {
-        Self::compute(6, super::chunk_file::compute_checksum(0, name.as_bytes()).into())
+    pub fn from_request_name(name: impl AsRef<[u8]>) -> Self {
+        Self::compute(6, super::chunk_file::compute_checksum(0, name.as_ref()).into())
     }
 }
 

@@ -285,9 +285,7 @@ impl OutputSink for Recorder {
         }
         if let Some(labels) = &routed.labels {
             self.has_labels = true;
-            keys.extend(
-                labels.request.iter().map(|it| Key::from_request_name(&it.client_order_id)),
-            );
+            keys.extend(labels.find_request_name().map(Key::from_request_name));
         }
         self.counts.report_count = routed.position;
         if self.encoder.get_length() >= self.block_length {

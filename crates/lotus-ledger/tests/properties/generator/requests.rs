@@ -333,7 +333,7 @@ impl Generator {
             action,
             previous_order_ids: Box::default(),
             chain_state: None,
-            label: label.map(Box::new),
+            label: label.map(|it| Box::new((&it).into())),
         }
     }
 

@@ -201,7 +201,7 @@ impl OutputSink for TradeFollower {
                 executed_quantity,
                 average_price,
             };
-            let labels = routed.labels.as_deref().copied().unwrap_or_default();
+            let labels = routed.decode_labels().unwrap_or_default();
             self.is_format_1_trade = labels.is_format_1;
             let details = lotus_types::OrderDetails { label: labels.order, is_expired: false };
             self.sides.push(BrokenSide { session: routed.session, execution, details });

@@ -226,7 +226,7 @@ fn marks_the_break_of_a_trade_of_format_1() {
 
         break_trade(&mut log, sequence);
 
-        let labels = get_last_report(&log).labels.unwrap_or_default();
+        let labels = get_last_report(&log).decode_labels().unwrap_or_default();
         assert_eq!((labels.is_format_1, labels.is_format_1_trade), (false, is_format_1));
     }
 }

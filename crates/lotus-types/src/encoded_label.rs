@@ -1,0 +1,403 @@
+//! Labels in their `postcard` encoding. Every replica only passes a label on, from the log to the
+//! recording and the gateway, so it copies these bytes (`journal/fix-path.md`).
+//!
+//! Each type has the same `serde` encoding as the label that it stands for.
+
+use crate::{
+    Account, ClientOrderId, OrderLabel, OrderOptions, Price, ReportLabels, RequestKind,
+    RequestLabel, Sequence, Side, TargetState, TimeInForce,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+/// Bounds the encoding of a [`RequestLabel`] and of an [`OrderLabel`].
+const MAX_LABEL_LENGTH: usize = 152;
+const NAME_CAPACITY: usize = ClientOrderId::new_const().capacity();
+const ACCOUNT_CAPACITY: usize = Account::new_const().capacity();
+
+macro_rules! encode_as_decoded {
+    ($($encoded:ty: $decoded:ty),*) => {$(
+        impl Serialize for $encoded {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                self.decode().serialize(serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $encoded {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <$decoded>::deserialize(deserializer).map(|label| Self::from(&label))
+            }
+        }
+
+        impl std::fmt::Debug for $encoded {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.decode().fmt(formatter)
+            }
+        }
+
+        impl PartialEq for $encoded {
+            fn eq(&self, other: &Self) -> bool {
+                self.as_bytes() == other.as_bytes()
+            }
+        }
+
+        impl Eq for $encoded {}
+
+        impl $encoded {
+            /// Decodes every field.
+            pub fn decode(&self) -> $decoded {
+                postcard::from_bytes(self.as_bytes()).expect("the bytes were encoded or checked")
+            }
+        }
+    )*};
+}
+
+encode_as_decoded! {
+    EncodedRequestLabel: RequestLabel,
+    EncodedOrderLabel: OrderLabel,
+    EncodedReportLabels: ReportLabels
+}
+
+/// Returns the string at the start of `input`, whose length must be one byte, and advances `input`.
+#[inline(always)]
+fn take_text<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let &length = input.split_off_first()?;
+    input.split_off(..length.into())
+}
+
+#[inline(always)]
+fn convert_to_text(bytes: &[u8]) -> &str {
+    str::from_utf8(bytes).expect("the text was encoded or checked")
+}
+
+/// A [`RequestLabel`].
+#[derive(Clone, Copy)]
+pub struct EncodedRequestLabel {
+    /// See [`RequestLabel::kind`].
+    pub kind: RequestKind,
+    /// See [`RequestLabel::message_number`].
+    pub message_number: u32,
+    /// Where the two names and the account start in `bytes`.
+    text_offset: u8,
+    length: u8,
+    bytes: [u8; MAX_LABEL_LENGTH],
+}
+
+impl EncodedRequestLabel {
+    /// A placeholder for [`read_from`](Self::read_from).
+    pub const EMPTY: Self = Self {
+        kind: RequestKind::New(crate::Quantity(0)),
+        message_number: 0,
+        text_offset: 4,
+        length: 7,
+        bytes: [0; _],
+    };
+
+    /// Becomes the label at the start of `input`, and advances `input`. Fails if that is malformed.
+    #[inline]
+    pub fn read_from(&mut self, input: &mut &[u8]) -> Option<()> {
+        let ((kind, message_number, _), texts) =
+            postcard::take_from_bytes::<(RequestKind, u32, Option<Side>)>(input).ok()?;
+        let mut rest = texts;
+        for capacity in [NAME_CAPACITY, NAME_CAPACITY, ACCOUNT_CAPACITY] {
+            take_text(&mut rest).filter(|text| text.len() <= capacity)?;
+        }
+        let (text_offset, length) = (input.len() - texts.len(), input.len() - rest.len());
+        // Each length is an ASCII byte, so it splits no character.
+        let texts = &input[text_offset..length];
+        (texts.is_ascii() || str::from_utf8(texts).is_ok()).then_some(())?;
+        self.bytes.get_mut(..length)?.copy_from_slice(&input[..length]);
+        (self.kind, self.message_number) = (kind, message_number);
+        (self.text_offset, self.length, *input) = (text_offset as u8, length as u8, rest);
+        Some(())
+    }
+
+    /// Returns the encoding.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+
+    /// Returns the bytes of `client_order_id`, `original_client_order_id` and `account`.
+    #[inline]
+    pub fn get_texts(&self) -> [&[u8]; 3] {
+        let input = &mut &self.bytes[self.text_offset.into()..];
+        let mut take_next = || take_text(input).expect("the lengths were checked");
+        [take_next(), take_next(), take_next()]
+    }
+
+    /// Returns [`RequestLabel::client_order_id`].
+    #[inline]
+    pub fn get_client_order_id(&self) -> &str {
+        convert_to_text(self.get_texts()[0])
+    }
+
+    /// Returns [`RequestLabel::original_client_order_id`].
+    #[inline]
+    pub fn get_original_client_order_id(&self) -> &str {
+        convert_to_text(self.get_texts()[1])
+    }
+}
+
+impl From<&RequestLabel> for EncodedRequestLabel {
+    #[inline]
+    fn from(label: &RequestLabel) -> Self {
+        let RequestLabel { kind, message_number, .. } = *label;
+        let mut encoded = Self { kind, message_number, ..Self::EMPTY };
+        let length = postcard::to_slice(label, &mut encoded.bytes).expect("a label fits").len();
+        let text_length = 3
+            + label.client_order_id.len()
+            + label.original_client_order_id.len()
+            + label.account.len();
+        (encoded.text_offset, encoded.length) = ((length - text_length) as u8, length as u8);
+        encoded
+    }
+}
+
+/// The fields of an [`OrderLabel`], with borrowed texts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`OrderLabel` describes them")]
+pub struct OrderLabelFields<'a> {
+    #[serde(serialize_with = "serialize_text")]
+    pub client_order_id: &'a [u8],
+    pub entry_sequence: Sequence,
+    pub price: Option<Price>,
+    pub has_executed: bool,
+    #[serde(serialize_with = "serialize_text")]
+    pub account: &'a [u8],
+    pub terms: Option<(TimeInForce, OrderOptions)>,
+}
+
+#[inline(always)]
+fn serialize_text<S: Serializer>(text: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(text)
+}
+
+/// An [`OrderLabel`]. Only one with long texts and rare terms allocates.
+pub struct EncodedOrderLabel(SmallVec<[u8; 88]>);
+
+impl Clone for EncodedOrderLabel {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
+
+impl EncodedOrderLabel {
+    #[inline]
+    fn encode(label: &impl Serialize) -> Self {
+        let buffer = &mut [0; MAX_LABEL_LENGTH];
+        Self(SmallVec::from_slice(postcard::to_slice(label, buffer).expect("a label fits")))
+    }
+
+    /// Returns the encoding.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Decodes it without copying a text.
+    #[inline]
+    pub fn get_fields(&self) -> OrderLabelFields<'_> {
+        postcard::from_bytes(&self.0).expect("the bytes were encoded")
+    }
+}
+
+impl From<&OrderLabel> for EncodedOrderLabel {
+    fn from(label: &OrderLabel) -> Self {
+        Self::encode(label)
+    }
+}
+
+/// Each text must be that of another label.
+impl From<OrderLabelFields<'_>> for EncodedOrderLabel {
+    #[inline]
+    fn from(fields: OrderLabelFields<'_>) -> Self {
+        Self::encode(&fields)
+    }
+}
+
+/// The fields of [`ReportLabels`] after its two labels.
+#[derive(Clone, Copy, Default, Serialize)]
+#[expect(missing_docs, reason = "`ReportLabels` describes them")]
+pub struct ReportDetails {
+    pub target: TargetState,
+    pub is_format_1: bool,
+    pub is_format_1_trade: bool,
+    pub replaced_name: Option<ClientOrderId>,
+}
+
+/// [`ReportLabels`].
+#[derive(Clone)]
+pub struct EncodedReportLabels {
+    /// Where the request's `client_order_id` starts in `bytes`, or 0 if there is no request.
+    name_offset: u8,
+    bytes: SmallVec<[u8; 112]>,
+}
+
+impl EncodedReportLabels {
+    /// Joins the encodings. `None` stands for the default `details`.
+    #[inline]
+    pub fn create_boxed(
+        request: Option<&EncodedRequestLabel>,
+        order: Option<&EncodedOrderLabel>,
+        details: Option<&ReportDetails>,
+    ) -> Box<Self> {
+        let name_offset = request.map_or(0, |request| 1 + request.text_offset);
+        let mut labels = Box::new(Self { name_offset, bytes: SmallVec::new() });
+        let parts = [request.map(|it| it.as_bytes()), order.map(|it| it.as_bytes())];
+        // The default of each detail is encoded as one zero.
+        let buffer = &mut [0; MAX_LABEL_LENGTH];
+        let details = match details {
+            Some(details) => postcard::to_slice(details, buffer).expect("the details fit"),
+            None => &buffer[..4],
+        };
+        let [request, order] = parts.map(Option::unwrap_or_default);
+        let length = 2 + request.len() + order.len() + details.len();
+        labels.bytes = match length <= labels.bytes.inline_size() {
+            true => SmallVec::from_buf_and_len([0; _], length),
+            false => vec![0; length].into(),
+        };
+        let mut output = &mut labels.bytes[..];
+        for part in [request, order] {
+            let (tag, rest) = output.split_first_mut().expect("the length includes the tags");
+            let (destination, rest) = rest.split_at_mut(part.len());
+            destination.copy_from_slice(part);
+            (*tag, output) = (u8::from(!part.is_empty()), rest);
+        }
+        output.copy_from_slice(details);
+        labels
+    }
+
+    /// Returns the encoding.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns the bytes of the `client_order_id` of the request, if there is one.
+    #[inline]
+    pub fn find_request_name(&self) -> Option<&[u8]> {
+        take_text(&mut &self.bytes[self.name_offset.into()..]).filter(|_| self.name_offset > 0)
+    }
+}
+
+impl From<&ReportLabels> for EncodedReportLabels {
+    fn from(labels: &ReportLabels) -> Self {
+        let ReportLabels { request, order, target, is_format_1, is_format_1_trade, replaced_name } =
+            *labels;
+        *Self::create_boxed(
+            request.as_ref().map(Into::into).as_ref(),
+            order.as_ref().map(Into::into).as_ref(),
+            Some(&ReportDetails { target, is_format_1, is_format_1_trade, replaced_name }),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        AveragePrice, BusinessDate, Capacity, FinalStatus, FinishedOrder, MarkedSide, OrderTerms,
+        Quantity, RestatedTerms, SelfTradePrevention, ShortSale,
+    };
+
+    /// Returns labels in which every field has its longest encoding.
+    fn create_longest_labels() -> ReportLabels {
+        let (name, account) = ("é".repeat(20).parse().unwrap(), "a".repeat(32).parse().unwrap());
+        let expire_date = BusinessDate::from_parts(2099, 12, 31).unwrap();
+        let terms = OrderTerms {
+            stop_price: Price(u64::MAX),
+            min_quantity: u32::MAX,
+            self_trade_group: u32::MAX,
+            account_number: u32::MAX,
+            short_sale: Some(ShortSale::Exempt),
+            capacity: Some(Capacity::Agency),
+            expire_date,
+        };
+        let (display_quantity, time_in_force) = (u32::MAX, TimeInForce::GoodTillDate);
+        let self_trade_prevention = Some(SelfTradePrevention::CancelBoth);
+        let options =
+            OrderOptions { display_quantity, is_post_only: true, self_trade_prevention, terms };
+        ReportLabels {
+            request: Some(RequestLabel {
+                kind: RequestKind::Replace(RestatedTerms {
+                    time_in_force: Some(time_in_force),
+                    display_quantity,
+                    is_post_only: true,
+                    expire_date,
+                }),
+                message_number: u32::MAX,
+                side: Some(Side::Sell),
+                client_order_id: name,
+                original_client_order_id: "o".repeat(40).parse().unwrap(),
+                account,
+            }),
+            order: Some(OrderLabel {
+                client_order_id: name,
+                entry_sequence: Sequence(u64::MAX),
+                price: Some(Price(u64::MAX)),
+                has_executed: true,
+                account,
+                terms: Some((time_in_force, options)),
+            }),
+            target: TargetState::Finished(FinishedOrder {
+                status: FinalStatus::Expired,
+                entry_sequence: Sequence(u64::MAX),
+                side: MarkedSide::SellShort(ShortSale::Short),
+                quantity: Quantity(u64::MAX),
+                executed_quantity: Quantity(u64::MAX),
+                average_price: AveragePrice(u64::MAX),
+            }),
+            is_format_1: true,
+            is_format_1_trade: true,
+            replaced_name: Some(name),
+        }
+    }
+
+    #[test]
+    fn has_the_bytes_of_the_decoded_labels() {
+        let longest = create_longest_labels();
+        for request in [None, longest.request, Some(EncodedRequestLabel::EMPTY.decode())] {
+            for order in [None, longest.order] {
+                let labels = ReportLabels { request, order, ..longest };
+                let encoded = EncodedReportLabels::from(&labels);
+                let plain = EncodedReportLabels::create_boxed(
+                    request.as_ref().map(Into::into).as_ref(),
+                    order.map(|it| EncodedOrderLabel::from(&it).get_fields().into()).as_ref(),
+                    None,
+                );
+
+                assert_eq!(encoded.as_bytes(), postcard::to_stdvec(&labels).unwrap());
+                let expected = ReportLabels { request, order, ..Default::default() };
+                assert_eq!(plain.as_bytes(), postcard::to_stdvec(&expected).unwrap());
+                let name = request.as_ref().map(|it| it.client_order_id.as_bytes());
+                assert_eq!(encoded.find_request_name(), name);
+            }
+        }
+    }
+
+    #[test]
+    fn reads_only_a_request_label_that_decodes() {
+        let label = create_longest_labels().request.unwrap();
+        let bytes = postcard::to_stdvec(&(label, [7_u8; 3])).unwrap();
+        for (index, value) in (0..bytes.len()).flat_map(|i| [0, 1, 41, 0xc3].map(|it| (i, it))) {
+            let (mut bytes, mut actual) = (bytes.clone(), EncodedRequestLabel::EMPTY);
+            bytes[index] = value;
+            let mut input = &bytes[..];
+
+            let result = actual.read_from(&mut input);
+
+            let expected = postcard::take_from_bytes::<RequestLabel>(&bytes).ok();
+            assert_eq!(result.map(|()| (actual.decode(), input)), expected, "{index}: {value}");
+            if let Some((label, _)) = expected {
+                assert_eq!(
+                    (actual.kind, actual.message_number),
+                    (label.kind, label.message_number)
+                );
+                assert_eq!(actual.get_texts(), EncodedRequestLabel::from(&label).get_texts());
+                assert_eq!(actual.get_original_client_order_id(), &*label.original_client_order_id);
+            }
+        }
+    }
+}
