@@ -12,6 +12,7 @@ mod acceptor;
 mod link;
 mod message;
 pub mod message_type;
+mod scanner;
 pub mod tag;
 mod value;
 mod writer;

@@ -1,26 +1,26 @@
 //! Finds messages in a byte stream and reads their fields.
 
+use crate::scanner::scan_fields;
 use crate::{ParseValue, tag};
 use ironfix_tagvalue::checksum::parse_checksum;
 use ironfix_tagvalue::{Decoder, SOH};
 use lotus_types::Timestamp;
 use smallvec::SmallVec;
 use std::cell::OnceCell;
+use std::ops::Range;
 
 /// The highest accepted `BodyLength`.
 pub const MAX_BODY_LENGTH: usize = 8192;
-const FRAME_START: &[u8] = b"8=FIX";
+const FRAME_START: &[u8; 5] = b"8=FIX";
 /// Bounds `BeginString` and `BodyLength` together, with room for leading zeros.
 const MAX_PREFIX_LENGTH: usize = 32;
 /// `10=nnn` and its delimiter.
 const TRAILER_LENGTH: usize = 7;
 /// How much of a message above [`MAX_BODY_LENGTH`] is searched for its `MsgSeqNum`.
 const MAX_HEADER_LENGTH: usize = 512;
-/// The lowest tag that gives the length of a data field, whose value may contain the delimiter.
-const MIN_LENGTH_TAG: u32 = 90;
-/// The tags below this, which include all that an order needs, are found without a search.
-const INDEXED_TAG_COUNT: usize = 128;
-/// Marks a tag that is repeated, or whose position does not fit.
+/// The slots of a message's index. No two tags of a plain order or of its report share one.
+const INDEX_LENGTH: usize = 256;
+/// Marks a slot that has several fields, or whose position does not fit.
 const UNKNOWN_POSITION: u8 = u8::MAX;
 
 /// Unlike the library's function, it is vectorized although overflows are checked.
@@ -50,7 +50,9 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
         // The last bytes may be the first of the next message.
         Frame::Garbled(next_start.unwrap_or(bytes.len().saturating_sub(FRAME_START.len()) + 1))
     };
-    if !FRAME_START.starts_with(&bytes[..bytes.len().min(FRAME_START.len())]) {
+    if bytes.first_chunk() != Some(FRAME_START)
+        && !FRAME_START.starts_with(&bytes[..bytes.len().min(FRAME_START.len())])
+    {
         return skip_to_next_start();
     }
     let mut fields = bytes[..bytes.len().min(MAX_PREFIX_LENGTH)].splitn(3, |&byte| byte == SOH);
@@ -80,9 +82,9 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     let (content, trailer) = frame.split_at(trailer_start);
     match parse_checksum(&trailer[3..6]) == Some(compute_checksum(content)) {
         true if content[body_start..].starts_with(b"35=") => {
-            Frame::Message(Message::decode(frame, content))
+            Frame::Message(Message::decode(frame, trailer_start))
         }
-        true => classify_misplaced_type(Message::decode(frame, content)),
+        true => classify_misplaced_type(Message::decode(frame, trailer_start)),
         false => Frame::Garbled(frame.len()),
     }
 }
@@ -107,7 +109,7 @@ fn split_oversized_header(bytes: &[u8]) -> Option<Message<'_>> {
     let header = &bytes[..=start + memchr::memchr(SOH, &bytes[start..])?];
     let error =
         FieldError { tag: tag::BODY_LENGTH, problem: FieldProblem::TooHigh(MAX_BODY_LENGTH) };
-    Some(Message { syntax_error: Some(error), ..Message::decode(header, header) })
+    Some(Message { syntax_error: Some(error), ..Message::decode(header, header.len()) })
 }
 
 /// What is wrong with a field.
@@ -194,13 +196,23 @@ pub struct FieldError {
 #[derive(Debug)]
 pub struct Message<'a> {
     bytes: &'a [u8],
-    fields: SmallVec<[(u32, &'a [u8]); 32]>,
-    /// Indexed by tag: the position in `fields`, starting at 1, or 0 if the tag is absent.
-    positions: [u8; INDEXED_TAG_COUNT],
+    fields: SmallVec<[Field; 32]>,
+    /// Indexed by tag, modulo its length: the position in `fields`, starting at 1, or 0 for none.
+    positions: [u8; INDEX_LENGTH],
     message_type: &'a str,
     syntax_error: Option<FieldError>,
     sending_time: OnceCell<Result<Timestamp, FieldError>>,
 }
+
+/// A tag, and the offsets of its value in the frame.
+#[derive(Clone, Copy, Debug)]
+struct Field {
+    tag: u32,
+    start: u16,
+    end: u16,
+}
+
+const _: () = assert!(MAX_PREFIX_LENGTH + MAX_BODY_LENGTH <= u16::MAX as usize);
 
 /// Returns the tag and value of `field`, which has no delimiter.
 fn split_field(field: &[u8]) -> Option<(u32, &[u8])> {
@@ -208,23 +220,9 @@ fn split_field(field: &[u8]) -> Option<(u32, &[u8])> {
     Some((u32::parse_value(&field[..index]).ok()?, &field[index + 1..]))
 }
 
-/// Splits off the first field if its tag is below [`MIN_LENGTH_TAG`], in a third of the time that the
-/// library's decoder takes.
-#[inline(always)]
-fn split_short_field(bytes: &[u8]) -> Option<(u32, &[u8], &[u8])> {
-    let (tens, units, rest) = match *bytes {
-        [tens @ b'0'..=b'9', units @ b'0'..=b'9', b'=', ref rest @ ..] => (tens, units, rest),
-        [units @ b'0'..=b'9', b'=', ref rest @ ..] => (b'0', units, rest),
-        _ => return None,
-    };
-    let tag = u32::from(tens & 15) * 10 + u32::from(units & 15);
-    let length = rest.iter().position(|&byte| byte == SOH).filter(|_| tag < MIN_LENGTH_TAG)?;
-    Some((tag, &rest[..length], &rest[length + 1..]))
-}
-
 impl<'a> Message<'a> {
-    /// `content` is `bytes` without the checksum.
-    fn decode(bytes: &'a [u8], mut content: &'a [u8]) -> Self {
+    /// `content_length` is that of `bytes` without the checksum.
+    fn decode(bytes: &'a [u8], content_length: usize) -> Self {
         let (fields, positions) = (SmallVec::new(), [0; _]);
         let mut message = Self {
             bytes,
@@ -234,17 +232,14 @@ impl<'a> Message<'a> {
             syntax_error: None,
             sending_time: OnceCell::new(),
         };
-        while let Some((tag, value, rest)) = split_short_field(content) {
-            message.push_field((tag, value));
-            content = rest;
-        }
-        let mut decoder = Decoder::new(content);
-        while let remainder @ [_, ..] = decoder.remaining() {
-            let Ok(Some(field)) = decoder.next_field() else {
-                message.decode_malformed_remainder(remainder);
-                break;
-            };
-            message.push_field((field.tag, field.value));
+        let content = &bytes[..content_length];
+        let length = scan_fields(
+            content,
+            #[inline(always)]
+            |tag, value| message.push_field(tag, value),
+        );
+        if length < content_length {
+            message.decode_remainder(length..content_length);
         }
         match message.get_field(tag::MSG_TYPE) {
             Ok(message_type) => message.message_type = message_type,
@@ -254,20 +249,37 @@ impl<'a> Message<'a> {
     }
 
     #[inline(always)]
-    fn push_field(&mut self, field: (u32, &'a [u8])) {
-        self.fields.push(field);
-        if let Some(position) = self.positions.get_mut(field.0 as usize) {
-            let count = u8::try_from(self.fields.len()).ok();
-            *position = count.filter(|_| *position == 0).unwrap_or(UNKNOWN_POSITION);
+    fn push_field(&mut self, tag: u32, value: Range<usize>) {
+        self.fields.push(Field { tag, start: value.start as u16, end: value.end as u16 });
+        let position = &mut self.positions[tag as usize % INDEX_LENGTH];
+        let count = u8::try_from(self.fields.len()).ok();
+        *position = count.filter(|_| *position == 0).unwrap_or(UNKNOWN_POSITION);
+    }
+
+    /// Adds the fields in `range`, which may have data fields.
+    #[inline(never)]
+    fn decode_remainder(&mut self, range: Range<usize>) {
+        let mut decoder = Decoder::new(&self.bytes[range.clone()]);
+        while let length @ 1.. = decoder.remaining().len() {
+            let Ok(Some(field)) = decoder.next_field() else {
+                return self.decode_malformed_remainder(range.end - length..range.end);
+            };
+            let end = range.end - decoder.remaining().len() - 1;
+            self.push_field(field.tag, end - field.value.len()..end);
         }
     }
 
-    /// Records why the first field of `remainder` is malformed, and finds the later fields that a
+    /// Records why the first field in `range` is malformed, and finds the later fields that a
     /// `Reject` or `Logout` needs.
     #[cold]
-    fn decode_malformed_remainder(&mut self, remainder: &'a [u8]) {
-        let previous_tag = self.fields.last().map_or(tag::BEGIN_STRING, |field| field.0);
-        let mut fields = remainder.split(|&byte| byte == SOH).map(split_field);
+    fn decode_malformed_remainder(&mut self, range: Range<usize>) {
+        let remainder = &self.bytes[range.clone()];
+        let previous_tag = self.fields.last().map_or(tag::BEGIN_STRING, |field| field.tag);
+        let mut fields = remainder.split(|&byte| byte == SOH).scan(range.start, |start, field| {
+            let end = *start + field.len();
+            *start = end + 1;
+            Some(split_field(field).map(|(tag, value)| (tag, end - value.len()..end)))
+        });
         // A new decoder has seen no length field, so it reads a data field as an ordinary one.
         let is_data = Decoder::new(remainder).next_field().is_ok();
         self.syntax_error = Some(match fields.next().flatten() {
@@ -279,11 +291,19 @@ impl<'a> Message<'a> {
         });
         for tag in [tag::MSG_SEQ_NUM, tag::SENDER_COMP_ID] {
             if self.find_bytes(tag) == Ok(None)
-                && let Some(field) = fields.clone().flatten().find(|field| field.0 == tag)
+                && let Some((_, value)) = fields.clone().flatten().find(|field| field.0 == tag)
             {
-                self.push_field(field);
+                self.push_field(tag, value);
             }
         }
+    }
+
+    /// Fails if a field has no value.
+    pub(crate) fn check_values(&self) -> Result<(), FieldError> {
+        let field = self.fields.iter().find(|field| field.start == field.end);
+        field.map_or(Ok(()), |field| {
+            Err(FieldError { tag: field.tag, problem: FieldProblem::Empty })
+        })
     }
 
     /// Fails if the message cannot be split into fields, or has no `MsgType`.
@@ -303,24 +323,45 @@ impl<'a> Message<'a> {
 
     /// Returns the tag and value of every field except the checksum.
     pub fn iterate_fields(&self) -> impl Iterator<Item = (u32, &'a [u8])> {
-        self.fields.iter().copied()
+        self.iterate_selected_fields(|_| true)
+    }
+
+    /// Returns those of these fields whose tag `is_selected`.
+    #[inline]
+    pub(crate) fn iterate_selected_fields(
+        &self,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let fields = self.fields.iter().filter(move |field| is_selected(field.tag));
+        fields.map(|&field| (field.tag, self.get_value(field)))
+    }
+
+    #[inline(always)]
+    fn get_value(&self, field: Field) -> &'a [u8] {
+        &self.bytes[field.start.into()..field.end.into()]
+    }
+
+    #[inline(always)]
+    fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {
+        match self.positions[tag as usize % INDEX_LENGTH] {
+            0 => Ok(None),
+            position => self.read_position(tag, position),
+        }
     }
 
     #[inline]
-    fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {
-        match self.positions.get(tag as usize) {
-            Some(0) => Ok(None),
-            None | Some(&UNKNOWN_POSITION) => self.search_fields(tag),
-            Some(&position) => match self.fields[usize::from(position - 1)].1 {
-                [] => Err(FieldProblem::Empty),
-                value => Ok(Some(value)),
-            },
+    fn read_position(&self, tag: u32, position: u8) -> Result<Option<&'a [u8]>, FieldProblem> {
+        match self.fields.get(usize::from(position - 1)).filter(|_| position != UNKNOWN_POSITION) {
+            None => self.search_fields(tag),
+            Some(field) if field.tag != tag => Ok(None),
+            Some(field) if field.start == field.end => Err(FieldProblem::Empty),
+            Some(&field) => Ok(Some(self.get_value(field))),
         }
     }
 
     #[inline(never)]
     fn search_fields(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldProblem> {
-        let mut fields = self.iterate_fields().filter(|field| field.0 == tag);
+        let mut fields = self.iterate_selected_fields(|other| other == tag);
         match (fields.next(), fields.next()) {
             (_, Some(_)) => Err(FieldProblem::Repeated),
             (Some((_, [])), _) => Err(FieldProblem::Empty),
@@ -329,7 +370,7 @@ impl<'a> Message<'a> {
     }
 
     /// Reads an optional field.
-    #[inline]
+    #[inline(always)]
     pub fn find_field<T: ParseValue<'a>>(&self, tag: u32) -> Result<Option<T>, FieldError> {
         let value = self.find_bytes(tag).and_then(|bytes| bytes.map(T::parse_value).transpose());
         value.map_err(|problem| FieldError { tag, problem })
@@ -347,12 +388,13 @@ impl<'a> Message<'a> {
     }
 
     /// Returns whether the field is `expected`, which is cheaper than reading it as text.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn has_value(&self, tag: u32, expected: &str) -> bool {
         self.find_bytes(tag) == Ok(Some(expected.as_bytes()))
     }
 
     /// Reads a Boolean field that is `N` by default.
+    #[inline]
     pub fn get_flag(&self, tag: u32) -> Result<bool, FieldError> {
         Ok(self.find_field(tag)?.unwrap_or(false))
     }
@@ -366,14 +408,14 @@ mod tests {
     fn finds_the_same_fields_by_position_as_by_search() {
         for filler_count in [0, 250, 251, 300] {
             let filler = "448=A|".repeat(filler_count);
-            let content = format!("35=D|1=|54=1|{filler}11=B|54=2|95=4|96=|5=1|38=7|");
+            let content = format!("35=D|1=|54=1|{filler}11=B|54=2|95=4|96=|5=1|38=7|294=8|300=9|");
             let content = content.replace('|', "\x01");
 
-            let message = Message::decode(b"", content.as_bytes());
+            let message = Message::decode(content.as_bytes(), content.len());
 
             assert_eq!((message.get_field(11), message.find_bytes(5)), (Ok("B"), Ok(None)));
             assert_eq!(message.find_bytes(54), Err(FieldProblem::Repeated));
-            assert!((0..500).all(|tag| message.find_bytes(tag) == message.search_fields(tag)));
+            assert!((0..600).all(|tag| message.find_bytes(tag) == message.search_fields(tag)));
         }
     }
 }

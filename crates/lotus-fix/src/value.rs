@@ -23,22 +23,66 @@ pub trait FormatValue {
     fn format_value(&self, buffer: &mut ValueBuffer);
 }
 
-/// Appends the last `width` digits of `number`, with leading zeros.
+/// The numbers below this have at most eight digits, which fit into a word.
+const WORD_LIMIT: u64 = 100_000_000;
+const ASCII_ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
+
+/// Returns the eight digits of `number`, which is below [`WORD_LIMIT`], with the first in the lowest
+/// byte. Each step divides all lanes of the word at once, by a multiplication with the reciprocal.
 #[inline(always)]
-fn append_digits(buffer: &mut ValueBuffer, mut number: u64, width: usize) {
-    let mut digits = [0; 8];
-    for digit in digits[..width].iter_mut().rev() {
-        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+fn split_digits(number: u64) -> u64 {
+    let split_lanes = |lanes: u64, quotients: u64, divisor, bit_count: u32| {
+        quotients | lanes.wrapping_sub(quotients.wrapping_mul(divisor)) << bit_count
+    };
+    let halves = split_lanes(number, number / 10_000, 10_000, 32);
+    let pairs = split_lanes(halves, halves.wrapping_mul(5243) >> 19 & 0x7f_0000_007f, 100, 16);
+    split_lanes(pairs, pairs.wrapping_mul(103) >> 10 & 0x000f_000f_000f_000f, 10, 8)
+}
+
+/// Appends the first `length` of `bytes`. A copy of a constant length needs no call and no branch.
+#[inline(always)]
+fn append_prefix(buffer: &mut ValueBuffer, bytes: [u8; 8], length: usize) {
+    let end = buffer.len().wrapping_add(length);
+    buffer.extend_from_slice(&bytes);
+    buffer.truncate(end);
+}
+
+/// Appends the last `width` digits of `number`, with leading zeros. `width` is 1 to 8.
+#[inline(always)]
+pub(crate) fn append_digits(buffer: &mut ValueBuffer, number: u64, width: usize) {
+    let digits = split_digits(number % WORD_LIMIT) >> (64 - 8 * width);
+    append_prefix(buffer, (digits | ASCII_ZEROS).to_le_bytes(), width);
+}
+
+fn append_number(buffer: &mut ValueBuffer, number: u64) {
+    if number >= WORD_LIMIT {
+        append_number(buffer, number / WORD_LIMIT);
+        return append_digits(buffer, number, 8);
     }
-    buffer.extend_from_slice(&digits[..width]);
+    let digits = split_digits(number);
+    let zero_count = (digits | 1 << 56).trailing_zeros() / 8;
+    let text = (digits | ASCII_ZEROS) >> (8 * zero_count);
+    append_prefix(buffer, text.to_le_bytes(), 8 - zero_count as usize);
 }
 
 impl ParseValue<'_> for u64 {
+    #[inline]
     fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
-        bytes.iter().try_fold(0_u64, |number, &byte| {
-            let digit = char::from(byte).to_digit(10).ok_or(FieldProblem::Malformed)?;
-            let number = number.checked_mul(10).and_then(|tens| tens.checked_add(digit.into()));
-            number.ok_or(FieldProblem::OutOfRange)
+        let get_digit = |byte: u8| match byte.wrapping_sub(b'0') {
+            digit @ ..10 => Ok(Self::from(digit)),
+            _ => Err(FieldProblem::Malformed),
+        };
+        // No number of this many digits overflows.
+        let (head, tail) = bytes.split_at(bytes.len().min(Self::MAX.ilog10() as usize));
+        let number = head.iter().try_fold(0_u64, |number, &byte| {
+            Ok(number.wrapping_mul(10).wrapping_add(get_digit(byte)?))
+        })?;
+        tail.iter().try_fold(number, |number, &byte| {
+            let digit = get_digit(byte)?;
+            number
+                .checked_mul(10)
+                .and_then(|it| it.checked_add(digit))
+                .ok_or(FieldProblem::OutOfRange)
         })
     }
 }
@@ -48,13 +92,14 @@ impl FormatValue for u64 {
     fn format_value(&self, buffer: &mut ValueBuffer) {
         match *self {
             digit @ ..10 => buffer.push(b'0' + digit as u8),
-            number => buffer.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
+            number => append_number(buffer, number),
         }
     }
 }
 
 /// At most 2^31 - 1, like the integers of common FIX engines, so that adding 1 cannot overflow.
 impl ParseValue<'_> for u32 {
+    #[inline]
     fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
         let number = i32::try_from(u64::parse_value(bytes)?);
         number.map(i32::unsigned_abs).map_err(|_| FieldProblem::OutOfRange)
@@ -68,12 +113,27 @@ impl FormatValue for u32 {
     }
 }
 
+const PRINTABLE_CHARACTERS: &str = r##" !"#$%&'()*+,-./0123456789:;<=>?@ABCDEFGHIJKLMNOPQRSTUVWXYZ[\]^_`abcdefghijklmnopqrstuvwxyz{|}~"##;
+
 /// Printable ASCII only.
 impl<'a> ParseValue<'a> for &'a str {
+    #[inline]
     fn parse_value(bytes: &'a [u8]) -> Result<Self, FieldProblem> {
-        let is_printable = bytes.iter().all(|byte| (b' '..=b'~').contains(byte));
-        str::from_utf8(bytes).ok().filter(|_| is_printable).ok_or(FieldProblem::Malformed)
+        let text = match *bytes {
+            // Most codes are one character, which needs no validation as UTF-8.
+            [byte] => {
+                let index = usize::from(byte.wrapping_sub(b' '));
+                PRINTABLE_CHARACTERS.get(index..index + 1)
+            }
+            _ => parse_long_text(bytes),
+        };
+        text.ok_or(FieldProblem::Malformed)
     }
+}
+
+fn parse_long_text(bytes: &[u8]) -> Option<&str> {
+    let is_printable = bytes.iter().all(|byte| (b' '..=b'~').contains(byte));
+    str::from_utf8(bytes).ok().filter(|_| is_printable)
 }
 
 impl<const CAPACITY: usize> ParseValue<'_> for ArrayString<CAPACITY> {
@@ -94,7 +154,7 @@ impl FormatValue for Symbol {
             true => buffer.extend(self.get_text().bytes()),
             false => {
                 let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(self.0.len());
-                buffer.extend_from_slice(&self.0[..length]);
+                append_prefix(buffer, self.0, length);
             }
         }
     }
@@ -191,6 +251,7 @@ define_fixed_point! {
 macro_rules! define_codes {
     ($($name:ty { $($code:literal => [$($variant:tt)*],)* })*) => {$(
         impl ParseValue<'_> for $name {
+            #[inline]
             fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
                 match bytes {
                     $([$code] => Ok($($variant)*),)*
@@ -252,17 +313,25 @@ impl ParseValue<'_> for Timestamp {
     fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
         let parse_timestamp = || {
             let (text, fraction) = bytes.split_first_chunk::<17>()?;
-            let get = |start, length| u32::parse_value(&text[start..start + length]).ok();
+            let digits = text.map(|byte| byte.wrapping_sub(b'0'));
+            let get_pair = |index: usize| {
+                let (tens, units) = (u32::from(digits[index]), u32::from(digits[index + 1]));
+                (tens.max(units) < 10).then_some(tens * 10 + units)
+            };
             let nanoseconds = match ([text[8], text[11], text[14]], fraction) {
+                ([b'-', b':', b':'], [b'.', milliseconds @ ..]) if milliseconds.len() == 3 => {
+                    u64::parse_value(milliseconds).ok()? * MILLISECOND
+                }
                 ([b'-', b':', b':'], [] | [b'.', ..]) => {
                     parse_fixed_point(fraction, SECOND).ok()?
                 }
                 _ => return None,
             };
-            let date = NaiveDate::from_ymd_opt(get(0, 4)? as i32, get(4, 2)?, get(6, 2)?)?;
-            let minute = date.and_hms_opt(get(9, 2)?, get(12, 2)?, 0)?.and_utc();
+            let year = get_pair(0)? * 100 + get_pair(2)?;
+            let date = NaiveDate::from_ymd_opt(year as i32, get_pair(4)?, get_pair(6)?)?;
+            let minute = date.and_hms_opt(get_pair(9)?, get_pair(12)?, 0)?.and_utc();
             // FIX allows the leap second 60.
-            let second = u64::from(get(15, 2).filter(|&second| second <= 60)?);
+            let second = u64::from(get_pair(15).filter(|&second| second <= 60)?);
             Some(u64::try_from(minute.timestamp_nanos_opt()?).ok()? + second * SECOND + nanoseconds)
         };
         parse_timestamp().map(Self).ok_or(FieldProblem::Malformed)
@@ -293,6 +362,21 @@ mod tests {
         let mut buffer = ValueBuffer::new();
         value.format_value(&mut buffer);
         String::from_utf8(buffer.to_vec()).unwrap()
+    }
+
+    #[test]
+    fn converts_integers_and_characters_like_the_standard_library() {
+        let limits = (0..20).flat_map(|exponent| [0, 1].map(|it| 10_u64.pow(exponent) - it));
+        let halves = (0..10_000).flat_map(|half| [half, half * 10_001, half * 999_999_937]);
+        for number in limits.chain(halves).chain([u64::MAX]) {
+            assert_eq!(format_text(number), number.to_string());
+            assert_eq!(u64::parse_value(format!("00{number}").as_bytes()), Ok(number));
+        }
+        assert_eq!(u64::parse_value(b"18446744073709551616"), Err(FieldProblem::OutOfRange));
+        for byte in 0..=u8::MAX {
+            assert_eq!(<&str>::parse_value(&[byte]).ok(), parse_long_text(&[byte]));
+            assert_eq!(u64::parse_value(&[byte]).is_ok(), byte.is_ascii_digit());
+        }
     }
 
     #[test]

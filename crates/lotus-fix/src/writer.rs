@@ -1,16 +1,17 @@
-//! Builds messages in a reused buffer.
+//! Builds messages at the end of their destination.
 
 use crate::message::compute_checksum;
-use crate::{FormatValue, MILLISECOND, ValueBuffer, tag};
+use crate::value::append_digits;
+use crate::{FormatValue, MILLISECOND, SECOND, tag};
 use arrayvec::ArrayString;
 use ironfix_tagvalue::SOH;
 use lotus_types::Timestamp;
 use std::fmt::{Display, Write};
 
 const MAX_TEXT_LENGTH: usize = 512;
-const FRAME_START: &[u8] = b"8=FIX.4.4\x019=";
-/// The bytes reserved for `BeginString` and `BodyLength`.
-const PREFIX_CAPACITY: usize = 24;
+/// Most bodies have a `BodyLength` of three digits, so they need not be moved.
+const PREFIX: &[u8; 16] = b"8=FIX.4.4\x019=000\x01";
+const LENGTH_RANGE: std::ops::Range<usize> = 12..15;
 const CHECKSUM_TAG: u32 = 10;
 
 /// Inlined, so that a constant tag is one store.
@@ -34,13 +35,17 @@ fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
     bytes.push(SOH);
 }
 
+fn format_three_digits(number: usize) -> [u8; 3] {
+    [number / 100, number / 10, number].map(|digit| b'0' + (digit % 10) as u8)
+}
+
 /// The message that is being built.
 #[derive(Debug, Default)]
 pub struct Writer {
-    /// The body starts at `PREFIX_CAPACITY`.
+    /// The destination, while a message is appended to it.
     bytes: Vec<u8>,
-    /// Recent timestamps, in milliseconds and as text. A report has two that usually differ.
-    cached_times: [(Option<u64>, ValueBuffer); 4],
+    /// The last second that was formatted, and its text up to the milliseconds.
+    cached_time: Option<(u64, [u8; 18])>,
 }
 
 impl Writer {
@@ -49,29 +54,34 @@ impl Writer {
         message_type: &str,
         write_body: impl FnOnce(&mut Self),
     ) -> Box<[u8]> {
-        let mut writer = Self::default();
-        write_body(writer.start_message(message_type).put_time(tag::SENDING_TIME, Timestamp(0)));
-        writer.finish_message().into()
+        let (mut writer, mut frame) = (Self::default(), Vec::new());
+        let start = writer.start_message(&mut frame, message_type);
+        write_body(writer.put_time(tag::SENDING_TIME, Timestamp(0)));
+        writer.finish_message(&mut frame, start);
+        frame.into()
     }
 
-    pub(crate) fn start_message(&mut self, message_type: &str) -> &mut Self {
-        self.bytes.clear();
-        self.bytes.extend_from_slice(&[SOH; PREFIX_CAPACITY]);
-        self.put_text(tag::MSG_TYPE, message_type)
+    /// Takes `destination` until [`Self::finish_message`], and returns where the message starts in it.
+    pub(crate) fn start_message(&mut self, destination: &mut Vec<u8>, message_type: &str) -> usize {
+        self.bytes = std::mem::take(destination);
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(PREFIX);
+        self.put_text(tag::MSG_TYPE, message_type);
+        start
     }
 
-    /// Adds the length and checksum, and returns the frame.
-    pub(crate) fn finish_message(&mut self) -> &[u8] {
-        let mut buffer = itoa::Buffer::new();
-        let body_length = buffer.format(self.bytes.len() - PREFIX_CAPACITY).as_bytes();
-        let length_start = PREFIX_CAPACITY - 1 - body_length.len();
-        let start = length_start - FRAME_START.len();
-        self.bytes[start..length_start].copy_from_slice(FRAME_START);
-        self.bytes[length_start..][..body_length.len()].copy_from_slice(body_length);
+    /// Adds the length and checksum to the message at `start`, and restores `destination`.
+    pub(crate) fn finish_message(&mut self, destination: &mut Vec<u8>, start: usize) {
+        let length_range = start + LENGTH_RANGE.start..start + LENGTH_RANGE.end;
+        match self.bytes.len() - start - PREFIX.len() {
+            length @ 100..1000 => {
+                self.bytes[length_range].copy_from_slice(&format_three_digits(length))
+            }
+            length => _ = self.bytes.splice(length_range, length.to_string().bytes()),
+        }
         let checksum = compute_checksum(&self.bytes[start..]);
-        let digits = [checksum / 100, checksum / 10 % 10, checksum % 10].map(|digit| b'0' + digit);
-        append_field(&mut self.bytes, CHECKSUM_TAG, &digits);
-        &self.bytes[start..]
+        append_field(&mut self.bytes, CHECKSUM_TAG, &format_three_digits(checksum.into()));
+        *destination = std::mem::take(&mut self.bytes);
     }
 
     /// Appends a field.
@@ -98,7 +108,10 @@ impl Writer {
         let text = text.as_ref();
         let is_valid = !text.is_empty() && text.iter().all(|&byte| byte != SOH);
         assert!(is_valid, "the value of tag {tag} is empty or contains the delimiter");
-        append_field(&mut self.bytes, tag, text);
+        match *text {
+            [byte] => append_field(&mut self.bytes, tag, &[byte]),
+            _ => append_field(&mut self.bytes, tag, text),
+        }
         self
     }
 
@@ -110,14 +123,22 @@ impl Writer {
     }
 
     /// Appends a timestamp field.
+    #[inline(always)]
     pub fn put_time(&mut self, tag: u32, time: Timestamp) -> &mut Self {
-        let (milliseconds, text) = &mut self.cached_times[(time.0 / MILLISECOND % 4) as usize];
-        if milliseconds.replace(time.0 / MILLISECOND) != *milliseconds {
-            text.clear();
-            time.format_value(text);
-        }
-        append_field(&mut self.bytes, tag, text);
+        append_tag(&mut self.bytes, tag);
+        self.append_time(time);
+        self.bytes.push(SOH);
         self
+    }
+
+    fn append_time(&mut self, time: Timestamp) {
+        if let Some((_, text)) = self.cached_time.as_ref().filter(|it| it.0 == time.0 / SECOND) {
+            self.bytes.extend_from_slice(text);
+            return append_digits(&mut self.bytes, time.0 / MILLISECOND, 3);
+        }
+        let start = self.bytes.len();
+        time.format_value(&mut self.bytes);
+        self.cached_time = self.bytes[start..].first_chunk().map(|&text| (time.0 / SECOND, text));
     }
 }
 
@@ -127,15 +148,16 @@ mod tests {
 
     #[test]
     fn writes_the_same_frames_as_the_library_encoder() {
-        let mut writer = Writer::default();
-        for (tag, length) in [(1, 1), (11, 90), (99, 91), (151, 1000), (5001, 20_000)] {
+        let (mut writer, mut actual) = (Writer::default(), Vec::new());
+        for (tag, length) in [(1, 1), (11, 90), (99, 91), (151, 989), (151, 990), (5001, 20_000)] {
             let (mut encoder, value) = (ironfix_tagvalue::Encoder::default(), "z".repeat(length));
             encoder.put_raw(tag::MSG_TYPE, b"8");
             encoder.put_raw(tag, value.as_bytes());
 
-            let actual = writer.start_message("8").put_text(tag, value).finish_message();
+            let start = writer.start_message(&mut actual, "8");
+            writer.put_text(tag, value).finish_message(&mut actual, start);
 
-            assert_eq!(actual, encoder.finish().unwrap());
+            assert_eq!(&actual[start..], encoder.finish().unwrap());
         }
     }
 }

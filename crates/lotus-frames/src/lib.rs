@@ -9,7 +9,7 @@ mod packing;
 mod presence;
 
 pub use buffers::FrameBuffers;
-pub use packing::{PackedReport, RequestEnvelope, append_report};
+pub use packing::{PackedReport, RequestEnvelope, append_report, peek_labeled_session};
 pub use presence::{Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS};
 
 use lotus_ledger::encoding::Item;

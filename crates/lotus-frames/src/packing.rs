@@ -138,6 +138,12 @@ impl Item for Downstream {
     }
 }
 
+/// Returns the recipient of the first of `items`, if that is a report with labels.
+#[inline(always)]
+pub fn peek_labeled_session(mut items: &[u8]) -> Option<SessionId> {
+    take_report_header(&mut items).filter(|header| header.0 == LABELED_TAG).map(|header| header.1)
+}
+
 /// Returns the tag, the session and the stream number.
 #[inline(always)]
 fn take_report_header(input: &mut &[u8]) -> Option<(u8, SessionId, u64)> {

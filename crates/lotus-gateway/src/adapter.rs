@@ -1,5 +1,6 @@
 //! Connects a [`Member`] to a front end that has its own encoding and text order ids.
 
+use super::fix::PendingLabels;
 use super::member::Member;
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
@@ -30,10 +31,10 @@ pub(super) enum MemberEvent {
 
 #[derive(Default)]
 pub(super) struct Adapter {
-    /// The front end takes them all before the session's process yields.
-    events: VecDeque<MemberEvent>,
-    /// The requests in flight, which the firm's windows bound.
-    labels: BTreeMap<RequestId, Box<EncodedRequestLabel>>,
+    /// The front end takes all events before the session's process yields. Most come alone.
+    first_event: Option<MemberEvent>,
+    later_events: VecDeque<MemberEvent>,
+    labels: PendingLabels,
     /// Applies to every part of the latest request in all partitions.
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
@@ -43,16 +44,20 @@ pub(super) struct Adapter {
 }
 
 impl Adapter {
+    #[inline]
     pub fn push_event(&mut self, event: MemberEvent) {
-        self.events.push_back(event);
+        match self.first_event.is_none() && self.later_events.is_empty() {
+            true => self.first_event = Some(event),
+            false => self.later_events.push_back(event),
+        }
     }
 
     pub fn into_labels(self) -> impl ExactSizeIterator {
-        self.labels.into_values()
+        self.labels.into_boxes()
     }
 
     pub fn get_label(&self, request_id: RequestId) -> Option<&EncodedRequestLabel> {
-        self.labels.get(&request_id).map(|label| &**label)
+        self.labels.get(request_id)
     }
 
     #[inline(never)]
@@ -65,29 +70,25 @@ impl Adapter {
                 (request_id, DeclineReason::Invalid(reason), 0)
             }
             ServerMessage::ReplayComplete { partition, last_report_number, .. } => {
-                return self
-                    .events
-                    .push_back(MemberEvent::ReplayComplete(partition, last_report_number));
+                return self.push_event(MemberEvent::ReplayComplete(partition, last_report_number));
             }
             ServerMessage::ReportsExpired { partition, last_report_number } => {
-                return self
-                    .events
-                    .push_back(MemberEvent::ReportsExpired(partition, last_report_number));
+                return self.push_event(MemberEvent::ReportsExpired(partition, last_report_number));
             }
             ServerMessage::GenerationStarted { partition, fork } => {
-                return self.events.push_back(MemberEvent::Forked(partition, fork));
+                return self.push_event(MemberEvent::Forked(partition, fork));
             }
             _ => return,
         };
-        if let Some(label) = self.labels.remove(&request_id) {
-            let label = label.decode();
-            self.events.push_back(MemberEvent::Declined { label, reason, retry_after_us });
+        if let Some(label) = self.labels.get(request_id).map(EncodedRequestLabel::decode) {
+            self.labels.remove(request_id);
+            self.push_event(MemberEvent::Declined { label, reason, retry_after_us });
         }
     }
 
     /// Ends a request whose report has been delivered. A replayed report can have the same id.
     pub fn remove_label(&mut self, request_id: RequestId) {
-        self.labels.remove(&request_id);
+        self.labels.remove(request_id);
     }
 }
 
@@ -97,19 +98,24 @@ impl Member {
         match &mut self.adapter {
             None => self.send(&ServerMessage::Report(report)),
             Some(adapter) => {
-                adapter.events.push_back(MemberEvent::Report(LabeledReport { report, labels }))
+                adapter.push_event(MemberEvent::Report(LabeledReport { report, labels }))
             }
         }
     }
 
     pub fn handle_checkpoint(&mut self, partition: PartitionId, reply: CheckpointReply) {
         if let Some(adapter) = self.adapter.as_mut().filter(|_| reply.token == self.login.token) {
-            adapter.events.push_back(MemberEvent::Checkpoint(partition, reply));
+            adapter.push_event(MemberEvent::Checkpoint(partition, reply));
         }
     }
 
+    #[inline]
     pub fn take_event(&mut self) -> Option<MemberEvent> {
-        self.adapter.as_mut()?.events.pop_front()
+        let adapter = self.adapter.as_mut()?;
+        match adapter.first_event {
+            Some(_) => adapter.first_event.take(),
+            None => adapter.later_events.pop_front(),
+        }
     }
 
     pub fn get_unused_id(&self, min_request_id: RequestId) -> RequestId {
@@ -125,10 +131,11 @@ impl Member {
         expiry: Time,
     ) {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
+        self.prefetch_partition(partition);
         let request_id = self.get_unused_id(min_request_id);
         let (request, now) = (Request { request_id, symbol, action }, self.get_time());
         let adapter = self.adapter.get_or_insert_default();
-        adapter.labels.insert(request_id, Box::new((&label).into()));
+        adapter.labels.insert(request_id, (&label).into());
         if label.kind.covers_all_partitions() {
             if partition == PartitionId(0) {
                 let throttle = self.throttle.as_ref();
@@ -162,7 +169,6 @@ impl Member {
 
     /// Returns the `message_number` of the oldest request in flight.
     pub fn find_oldest_message_number(&self) -> Option<u32> {
-        let (_, label) = self.adapter.as_ref()?.labels.first_key_value()?;
-        Some(label.message_number)
+        Some(self.adapter.as_ref()?.labels.get_oldest()?.message_number)
     }
 }

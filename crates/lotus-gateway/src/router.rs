@@ -67,6 +67,9 @@ impl Router {
                 == Some(stream)
         {
             if !self.copy_reports(id.partition, &mut items) {
+                if let Some(session) = lotus_frames::peek_labeled_session(items) {
+                    self.gateway.prefetch_fix_session(session, id.partition);
+                }
                 self.handle_item(id.partition, stream, Downstream::take_from(&mut items)?);
             }
         }

@@ -6,6 +6,7 @@
 use super::{Books, EntryHeader, InstrumentIndex, Ledger, RequestCommand};
 use crate::encoding::{Item, PACKED_TAG};
 use crate::labels::LabelPrefetcher;
+use crate::packing::EncodedTail;
 use lotus_book::{PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 use lotus_types::{SessionId, prefetch};
 
@@ -98,7 +99,7 @@ impl LookAhead {
                 sessions.records.prefetch_shard(session);
                 books.prefetch_address(index);
                 self.prefetcher.add_action(books.get_pool(), index, session, &action);
-                if tail.is_some() {
+                if tail.is_some_and(EncodedTail::has_only_label) {
                     self.labels.add_request(ledger, &request);
                 }
                 self.requests[count] = (session, index);

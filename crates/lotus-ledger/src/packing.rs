@@ -90,6 +90,12 @@ pub(crate) struct EncodedTail<'a> {
 }
 
 impl EncodedTail<'_> {
+    /// Returns whether it has a label, and neither an action nor previous order ids.
+    #[inline(always)]
+    pub fn has_only_label(self) -> bool {
+        matches!(self.bytes, [0, 0, 1, ..])
+    }
+
     /// Passes the bytes from the label on, if there is one, to `take_label`, which advances them.
     #[inline(always)]
     fn decode(

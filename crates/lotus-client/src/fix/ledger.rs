@@ -9,7 +9,8 @@ use crate::DisconnectReason;
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
 use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
 use lotus_types::{OrderId, PartitionId, RefuseReason, Report, Request, Timestamp};
-use std::collections::{HashMap, VecDeque};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ pub(super) struct Ledger {
     /// In order of number, and of request id.
     entries: VecDeque<Entry>,
     /// The number of the entry that creates each order.
-    creators: HashMap<OrderId, u32>,
+    creators: FxHashMap<OrderId, u32>,
     pub outstanding_count: usize,
     /// The last report passed on, indexed by partition. Until the first outcome it is 0, and the
     /// reports are those of earlier clients.
@@ -54,7 +55,7 @@ impl Ledger {
     pub fn new(partition_count: u16) -> Self {
         Self {
             entries: VecDeque::new(),
-            creators: HashMap::new(),
+            creators: FxHashMap::default(),
             outstanding_count: 0,
             report_numbers: vec![0; partition_count.into()],
             missed_numbers: vec![0; partition_count.into()],
@@ -135,8 +136,17 @@ impl Ledger {
         link.send_gap_fill(output, next_number..numbers.end);
     }
 
+    /// Returns the index of the entry with `key`. The keys increase, often by 1, and the entry is
+    /// usually among the last, so the first guess avoids most cache misses of a binary search.
+    fn find_entry(&self, key: u64, get_key: impl Fn(&Entry) -> u64) -> Option<usize> {
+        let distance = get_key(self.entries.back()?).checked_sub(key)?;
+        let guess = (self.entries.len() - 1).checked_sub(distance.try_into().ok()?);
+        (guess.filter(|&index| get_key(&self.entries[index]) == key))
+            .or_else(|| self.entries.binary_search_by_key(&key, get_key).ok())
+    }
+
     fn find_by_number(&self, number: u32) -> Option<usize> {
-        self.entries.binary_search_by_key(&number, |entry| entry.number).ok()
+        self.find_entry(number.into(), |entry| entry.number.into())
     }
 
     fn find_by_name(&self, name: RequestName) -> Option<usize> {
@@ -144,9 +154,7 @@ impl Ledger {
             RequestName::CreatedOrder(order_id) => {
                 self.find_by_number(*self.creators.get(&order_id)?)
             }
-            RequestName::Id(id) => {
-                self.entries.binary_search_by_key(&id, |entry| entry.request.request_id).ok()
-            }
+            RequestName::Id(id) => self.find_entry(id.0, |entry| entry.request.request_id.0),
         }
     }
 

@@ -2,17 +2,19 @@
 //! original's type and ids, and has its `SendingTime` as `OrigSendingTime`.
 
 use super::requests::get_message_type;
-use lotus_types::{ClientOrderId, RequestLabel, Timestamp, charge_reductions};
+use foldhash::quality::FixedState;
+use lotus_types::{RequestLabel, Timestamp, charge_reductions};
+use smallvec::SmallVec;
+use std::hash::BuildHasher;
 
 /// With this many requests of one `SendingTime`, every copy with that time may be of one of them.
 const MAX_IDENTITY_COUNT: usize = 1024;
-const IDENTITIES_PER_REDUCTION: usize = 16;
+const IDENTITIES_PER_REDUCTION: usize = 128;
 
-/// The ids and the type of a request. Every request adds one, so the ids are not hashed.
-type RequestIdentity = ([ClientOrderId; 2], &'static str);
-
-fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
-    ([label.client_order_id, label.original_client_order_id], get_message_type(label.kind))
+/// Returns a hash of the ids and the type. A collision only makes a copy seem to be in doubt.
+fn get_request_identity(label: &RequestLabel) -> u64 {
+    let ids = [&label.client_order_id, &label.original_client_order_id];
+    FixedState::default().hash_one((ids.map(|id| id.as_bytes()), get_message_type(label.kind)))
 }
 
 /// A superset of the requests that a connection has submitted.
@@ -20,7 +22,7 @@ fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
 pub(super) struct SubmittedRequests {
     latest_time: Timestamp,
     /// The requests whose `SendingTime` is `latest_time`.
-    identities: Vec<RequestIdentity>,
+    identities: SmallVec<[u64; 2]>,
 }
 
 impl SubmittedRequests {

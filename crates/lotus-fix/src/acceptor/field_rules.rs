@@ -33,8 +33,7 @@ pub(super) fn find_unsupported_tag(message: &Message, kind: RequestKind) -> Opti
         kind,
         RequestKind::New(_) | RequestKind::Replace(_) | RequestKind::Cancel | RequestKind::Status
     );
-    let mut fields =
-        message.iterate_fields().filter(|field| !(names_one_order && is_basic(field.0)));
+    let mut fields = message.iterate_selected_fields(|tag| !(names_one_order && is_basic(tag)));
     fields.find(|&(tag, value)| !is_supported(tag, value)).map(|field| field.0)
 }
 

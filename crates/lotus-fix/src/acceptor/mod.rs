@@ -153,6 +153,15 @@ impl Acceptor {
         &self.application.report_numbers
     }
 
+    /// Starts loading the allocations that a report of `partition` changes.
+    #[inline]
+    pub fn prefetch_partition(&self, partition: PartitionId) {
+        let Application { report_numbers, partitions, report_log, .. } = &self.application;
+        report_numbers.get(usize::from(partition.0)).map(lotus_types::prefetch);
+        partitions.get(usize::from(partition.0)).map(lotus_types::prefetch);
+        report_log.prefetch_end();
+    }
+
     /// Returns the last forks that the session has passed, for each partition that has any.
     pub fn get_forks(&self) -> &BTreeMap<PartitionId, Vec<Fork>> {
         &self.application.checkpoint.forks

@@ -205,8 +205,9 @@ impl Application {
         let report_id = ReportId { partition, number };
         self.report_log.add_report(sender.link.get_next_outbound(), report_id);
 
-        let default_labels = ReportLabels::default();
-        let labels = labels.as_deref().unwrap_or(&default_labels);
+        let mut default_labels = None;
+        let labels =
+            labels.as_deref().unwrap_or_else(|| default_labels.insert(ReportLabels::default()));
         if let (Some(request), Some(request_id)) = (&labels.request, report.kind.get_request_id()) {
             let sending_time = get_request_time(request_id, sender.output.wall_time);
             let precedes_restart = sending_time < self.checkpoint.restart_time;

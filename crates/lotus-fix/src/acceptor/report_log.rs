@@ -28,6 +28,11 @@ impl ReportLog {
         Self { first_number, entries: VecDeque::new() }
     }
 
+    #[inline]
+    pub fn prefetch_end(&self) {
+        self.entries.back().map(lotus_types::prefetch);
+    }
+
     /// Records that `report` is the message `number`, or precedes it if it has no message.
     pub fn add_report(&mut self, number: u32, report: ReportId) {
         if self.entries.len() == CAPACITY

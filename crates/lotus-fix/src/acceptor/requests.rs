@@ -122,6 +122,7 @@ impl<'b> FieldReader<'_, 'b> {
         self.unsupported_field.get_or_insert(FieldError { tag, problem });
     }
 
+    #[inline(always)]
     fn record_unsupported<T>(
         &mut self,
         result: Result<Option<T>, FieldError>,
@@ -138,10 +139,12 @@ impl<'b> FieldReader<'_, 'b> {
         result
     }
 
+    #[inline(always)]
     fn read_optional<T: ParseValue<'b>>(&mut self, tag: u32) -> Result<Option<T>, FieldError> {
         self.record_unsupported(self.message.find_field(tag))
     }
 
+    #[inline(always)]
     fn read_required<T: ParseValue<'b>>(&mut self, tag: u32) -> Result<Option<T>, FieldError> {
         self.record_unsupported(self.message.get_field(tag).map(Some))
     }

@@ -173,8 +173,8 @@ impl<'a> Response<'a> {
         kind: &ReportKind,
         (execution_type, sequence): (&str, Option<Sequence>),
     ) {
-        let mut price = self.labels.order.and_then(|order| order.price);
-        let mut terms = self.labels.order.and_then(|order| order.terms);
+        let mut price = self.labels.order.as_ref().and_then(|order| order.price);
+        let mut terms = self.labels.order.as_ref().and_then(|order| order.terms);
         let (mut removed_quantity, mut final_status) = (0, None);
         match *kind {
             ReportKind::Accepted { price: limit, time_in_force, options, .. } => {
@@ -299,7 +299,7 @@ impl<'a> Response<'a> {
         if let Some(account) = account.filter(|account| !account.is_empty()) {
             writer.put_text(tag::ACCOUNT, account.as_str());
         }
-        let live_sequence = order.map(|order| order.entry_sequence);
+        let live_sequence = order.as_ref().map(|order| order.entry_sequence);
         match live_sequence.or(self.get_finished_order().map(|order| order.entry_sequence)) {
             Some(entry_sequence) => {
                 writer.put_value(tag::ORDER_ID, (self.symbol, entry_sequence.0))

@@ -5,6 +5,8 @@ const CAPACITY: u64 = 16 << 20;
 const BLOCK_LENGTH: u64 = 64 << 10;
 /// The position and number of the previous message, and the frame's length.
 const HEADER_LENGTH: usize = 8 + 4 + 2;
+/// About one report.
+const PREFETCH_LENGTH: usize = 256;
 /// These bound the time that the start of a resend takes on the scheduler.
 const MAX_RESEND_COUNT: usize = 1024;
 const MAX_RESEND_BYTES: usize = 512 << 10;
@@ -50,6 +52,9 @@ impl MessageStore {
         record[HEADER_LENGTH..].copy_from_slice(frame);
         *newest = StoreLink { position: self.end_position, number };
         self.end_position += length as u64;
+        // The ring is far larger than the cache.
+        let next_bytes = &self.blocks[index][start + length..];
+        next_bytes.first_chunk::<PREFETCH_LENGTH>().map(lotus_types::prefetch);
     }
 
     /// Returns a list's messages from `first_number` on, newest first, and the number of the

@@ -120,8 +120,7 @@ impl Link {
         let is_plausible = is_recent(sending_time, now)
             && (!is_duplicate || sending_time >= message.get_field(tag::ORIG_SENDING_TIME)?);
         require(is_plausible, tag::SENDING_TIME, FieldProblem::WrongTime)?;
-        (message.iterate_fields())
-            .try_for_each(|(tag, value)| require(!value.is_empty(), tag, FieldProblem::Empty))?;
+        message.check_values()?;
         Ok(is_duplicate)
     }
 

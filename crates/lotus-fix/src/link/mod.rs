@@ -169,38 +169,50 @@ impl Link {
         type_and_number: (&str, u32),
         write_fields: impl FnOnce(&mut Writer),
     ) {
-        self.write_message(output, type_and_number, false, write_fields);
+        self.write_message(output, type_and_number, write_fields);
     }
 
-    fn write_message<'a>(
+    /// Appends the message to `output.bytes`, and returns where it starts.
+    #[inline(always)]
+    fn write_message(
         &mut self,
-        output: &'a mut Output,
-        (message_type, number): (&str, u32),
-        is_new: bool,
+        output: &mut Output,
+        type_and_number: (&str, u32),
         write_fields: impl FnOnce(&mut Writer),
-    ) -> &'a [u8] {
+    ) -> usize {
+        let start = self.write_header(output, type_and_number);
+        write_fields(&mut output.writer);
+        output.writer.finish_message(&mut output.bytes, start);
+        start
+    }
+
+    #[inline(never)]
+    fn write_header(&mut self, output: &mut Output, (message_type, number): (&str, u32)) -> usize {
         self.last_send_time = output.now;
-        let writer = output.writer.start_message(message_type);
+        let Output { writer, bytes, wall_time, .. } = output;
+        let start = writer.start_message(bytes, message_type);
         writer.put_text(tag::SENDER_COMP_ID, self.local_id.as_str());
         writer.put_text(tag::TARGET_COMP_ID, self.remote_id.as_str());
-        writer.put_value(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, output.wall_time);
-        write_fields(writer);
-        let frame = writer.finish_message();
-        let deferred_bytes = self.deferred_bytes.as_mut().filter(|_| is_new);
-        deferred_bytes.unwrap_or(&mut output.bytes).extend_from_slice(frame);
-        frame
+        writer.put_value(tag::MSG_SEQ_NUM, number).put_time(tag::SENDING_TIME, *wall_time);
+        start
     }
 
     /// Sends a message with the next number, and returns its frame. If no number is left, it
     /// returns `None` and [`check_timers`](Self::check_timers) fails from then on.
     pub fn send_message<'a>(
-        &mut self,
+        &'a mut self,
         output: &'a mut Output,
         message_type: &str,
         write_fields: impl FnOnce(&mut Writer),
     ) -> Option<&'a [u8]> {
         let number = self.allocate_number()?;
-        Some(self.write_message(output, (message_type, number), true, write_fields))
+        let start = self.write_message(output, (message_type, number), write_fields);
+        let Some(deferred_bytes) = &mut self.deferred_bytes else {
+            return Some(&output.bytes[start..]);
+        };
+        let deferred_start = deferred_bytes.len();
+        deferred_bytes.extend(output.bytes.drain(start..));
+        Some(&deferred_bytes[deferred_start..])
     }
 
     /// Sends a message again under its type and number, as a possible duplicate.
@@ -246,6 +258,7 @@ impl Link {
         error: FieldError,
         handler: &mut impl Handler,
     ) {
+        let reject_number = self.next_outbound;
         let frame = self.send_message(output, message_type::REJECT, |writer| {
             let faulty_tag = (error.problem != FieldProblem::InvalidNextTag).then_some(error.tag);
             writer.put_value(tag::REF_SEQ_NUM, number).put_optional(tag::REF_TAG_ID, faulty_tag);
@@ -257,7 +270,7 @@ impl Link {
                 .put_explanation(error);
         });
         if let Some(frame) = frame {
-            handler.store_reject(self.next_outbound - 1, frame);
+            handler.store_reject(reject_number, frame);
         }
     }
 

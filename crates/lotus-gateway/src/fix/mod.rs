@@ -2,7 +2,11 @@
 //! holds the protocol, and the [`Member`].
 
 mod logon;
+mod pending_labels;
 
+pub(super) use pending_labels::PendingLabels;
+
+use super::Gateway;
 use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
@@ -16,7 +20,7 @@ use lotus_fix::{
 use lotus_frames::DeclineReason;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
-use lotus_types::{PartitionId, RefuseReason, Timestamp};
+use lotus_types::{PartitionId, RefuseReason, SessionId, Timestamp, prefetch};
 use std::time::Duration;
 
 /// Messages read in one activation, which takes about as long as a native one.
@@ -276,7 +280,32 @@ fn flush_output(output: &mut Output, socket: &Socket) {
     }
 }
 
+impl Gateway {
+    /// Starts loading what a report of `partition` needs, so that decoding it hides the cache misses.
+    #[inline(never)]
+    pub(super) fn prefetch_fix_session(&self, session: SessionId, partition: PartitionId) {
+        let Some(address) = self.find_session(session) else { return };
+        let _ = address.call(|session, _| {
+            session.prefetch_fix_state();
+            if let (Some(FixState::Open(open)), Some(member)) = (&session.fix, &session.member) {
+                member.prefetch_partition(partition);
+                prefetch(&*session.connection);
+                open.1.prefetch_partition(partition);
+            }
+        });
+    }
+}
+
 impl Session {
+    /// Overlaps the cache misses of a quiet session.
+    #[inline]
+    fn prefetch_fix_state(&self) {
+        if let (Some(FixState::Open(open)), Some(member)) = (&self.fix, &self.member) {
+            prefetch(&**open);
+            member.adapter.as_deref().map(prefetch);
+        }
+    }
+
     /// Runs `function` with the gateway's shared state, and then sends its output.
     fn run_fix<R>(
         &mut self,
@@ -296,6 +325,7 @@ impl Session {
 
     /// Handles the next complete messages. Returns whether more may be waiting.
     pub fn read_fix_messages(&mut self, context: &Context<Self>) -> Result<bool, Logout> {
+        self.prefetch_fix_state();
         let socket = &self.connection.clone().socket;
         let output_limit = socket.get_output_length() + OUTPUT_BYTES_PER_ACTIVATION;
         let mut result = Ok(true);

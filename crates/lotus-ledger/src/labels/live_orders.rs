@@ -72,11 +72,11 @@ impl LiveOrders {
 
     /// Starts loading the bucket of `key`, and returns the hash for [`Self::prefetch_slot`].
     #[inline]
-    pub fn prefetch_bucket(&self, key: &OrderKey) -> u32 {
-        let index = self.get_index();
+    pub fn prefetch_bucket(&self, key: &OrderKey) -> Option<u32> {
+        let index = self.index.get()?;
         let hash = compute_hash(index, key);
         index.prefetch_bucket(hash);
-        hash
+        Some(hash)
     }
 
     #[inline]

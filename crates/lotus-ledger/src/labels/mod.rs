@@ -45,6 +45,9 @@ pub(crate) struct PendingRequest {
     key: (SessionId, Option<RequestId>),
     label: EncodedRequestLabel,
     previous_order_ids: Box<[OrderId]>,
+    /// The id that the name of a cancel stands for, if it has been computed.
+    #[serde(skip)]
+    own_id: Option<OrderId>,
 }
 
 impl crate::Ledger {
@@ -66,13 +69,29 @@ impl LabelTable {
             key: (command.session, Some(command.request_id)),
             label: *label,
             previous_order_ids: command.get_valid_previous_ids().into(),
+            own_id: None,
         });
+    }
+
+    /// Starts loading what [`Self::find_alias`] reads for the request that has just started.
+    fn prefetch_alias(&mut self, symbol: Symbol) {
+        if let Some(request) =
+            self.request.as_mut().filter(|it| it.label.kind == RequestKind::Cancel)
+        {
+            let order_id = OrderId::from_client_order_id(request.label.get_client_order_id());
+            self.orders.prefetch_bucket(&(request.key.0, *request.own_id.insert(order_id), symbol));
+        }
     }
 
     /// Returns the action of a labeled request that names an order by a decimal id of 2^63 or more,
     /// as reports name a native order. The gateway has hashed that text like a `ClOrdID`.
-    #[cold]
-    pub fn resolve_native_id(&self, command: &RequestCommand, symbol: Symbol) -> Option<Action> {
+    #[inline(never)]
+    pub fn resolve_native_id(
+        &mut self,
+        command: &RequestCommand,
+        symbol: Symbol,
+    ) -> Option<Action> {
+        self.prefetch_alias(symbol);
         let (label, mut action) =
             (command.label.as_ref().filter(|_| self.rules_version >= 3)?, command.action);
         let (order_id, name) = match &mut action {
@@ -186,7 +205,7 @@ impl LabelTable {
                     self.find_target(session, report.symbol, order_ids);
             }
             _ => {
-                let alias = request.and_then(|request| self.find_alias(session, report, request));
+                let alias = pending.and_then(|request| self.find_alias(session, report, request));
                 self.recent_orders.handle_report(
                     session,
                     report,
@@ -208,13 +227,14 @@ impl LabelTable {
         &self,
         session: SessionId,
         report: &Report,
-        request: &EncodedRequestLabel,
+        PendingRequest { label: request, own_id, .. }: &PendingRequest,
     ) -> Option<OrderId> {
         let ends_order = self.rules_version >= 3
             && matches!(report.kind, ReportKind::Canceled { .. })
             && matches!(request.kind, RequestKind::Cancel | RequestKind::Replace(_));
-        let alias =
-            ends_order.then(|| OrderId::from_client_order_id(request.get_client_order_id()));
+        let alias = ends_order.then(|| {
+            own_id.unwrap_or_else(|| OrderId::from_client_order_id(request.get_client_order_id()))
+        });
         alias.filter(|&alias| !self.orders.contains_key(&(session, alias, report.symbol)))
     }
 

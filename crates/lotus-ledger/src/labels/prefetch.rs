@@ -17,7 +17,7 @@ pub(crate) struct LabelPrefetcher {
 }
 
 impl LabelPrefetcher {
-    /// Adds one of at most [`PREFETCH_ROUND_LENGTH`] requests of a round. It may have a label.
+    /// Adds one of at most [`PREFETCH_ROUND_LENGTH`] requests of a round.
     #[inline]
     pub fn add_request(&mut self, ledger: &Ledger, request: &RequestCommand) {
         let RequestCommand { session, instrument, ref action, .. } = *request;
@@ -51,7 +51,7 @@ impl LabelPrefetcher {
             sessions.id_history.last_entries.prefetch(session);
             let symbol = instruments[instrument as usize].symbol;
             let hash = labels.orders.prefetch_bucket(&(session, order_id, symbol));
-            self.hashes.extend(may_exist.then_some((session, hash)));
+            self.hashes.extend(hash.filter(|_| may_exist).map(|hash| (session, hash)));
         }
         self.orders.clear();
     }

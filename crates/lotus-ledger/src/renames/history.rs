@@ -17,6 +17,7 @@ const MIN_LENGTH: usize = 1 << 10;
 const CAPACITY: usize = 1 << 14;
 const MAX_AGE_MS: u64 = 100;
 const ENTRIES_PER_REDUCTION: usize = 16;
+const PREFETCH_DISTANCE: usize = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Entry {
@@ -92,6 +93,7 @@ impl IdHistory {
         let interval_ms = interval.try_into().unwrap_or(u8::MAX);
         self.age_ms += u64::from(interval_ms);
         let max_length = if self.age_ms > MAX_AGE_MS { MIN_LENGTH } else { CAPACITY };
+        self.entries.get(PREFETCH_DISTANCE).map(lotus_types::prefetch);
         // Two removals for each report shrink it without a long step.
         for _ in 0..2 {
             if self.entries.len() >= max_length
