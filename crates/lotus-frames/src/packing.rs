@@ -6,10 +6,11 @@ use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
 use lotus_ledger::packing::{RecordFields, RequestRecord};
 use lotus_protocol::{ReportFrame, ServerMessage, encode_report};
 use lotus_types::{
-    EncodedReportLabels, FirmId, LabeledReport, PartitionId, Report, SessionId, Symbol,
+    EncodedReportLabels, FirmId, LabeledReport, PartitionId, Report, ReportLabels, SessionId,
+    Symbol,
 };
 
-/// Starts a report that a gateway must decode. Its optional labels follow it, in `postcard`.
+/// Starts a report that a gateway must decode. Its labels follow it, as a `Some` in `postcard`.
 const LABELED_TAG: u8 = PACKED_TAG - 1;
 
 impl FrameHeader {
@@ -128,10 +129,13 @@ impl Item for Downstream {
         let (ServerMessage::Report(report), length) = ServerMessage::decode(input).ok()?? else {
             return None;
         };
-        let labels;
-        (labels, *input) = match tag {
-            PACKED_TAG => (None, &input[length..]),
-            LABELED_TAG => postcard::take_from_bytes(&input[length..]).ok()?,
+        *input = &input[length..];
+        let labels = match tag {
+            PACKED_TAG => None,
+            LABELED_TAG => {
+                *input = input.strip_prefix(&[true.into()])?;
+                Some(ReportLabels::take_boxed(input)?)
+            }
             _ => return None,
         };
         Some(Self::Report { stream_number, session, report: LabeledReport { report, labels } })

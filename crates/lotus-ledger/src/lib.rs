@@ -433,6 +433,11 @@ impl Ledger {
         if !is_id_new && !self.claim_request_id(command, step.sink) {
             return Ok(());
         }
+        if command.label.is_some()
+            && let Some(instrument) = self.instruments.get(command.instrument as usize)
+        {
+            self.sessions.labels.prefetch_alias(instrument.symbol);
+        }
         let resolved_command = &mut None;
         if let (Some(order_id), Action::Cancel { side, .. }) = (target_id, command.action)
             && order_id != command.action.get_order_id()

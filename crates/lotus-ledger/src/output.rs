@@ -76,6 +76,7 @@ pub trait OutputSink {
     fn handle_report(&mut self, _report: &RoutedReport) {}
     /// Passes `report` to [`handle_report`](Self::handle_report) after `complete` has changed it. A
     /// sink that keeps reports overrides this, so that each is written once, at its final address.
+    /// `complete` replaces `labels`, so the sink may put an allocation there for it to reuse.
     #[inline(always)]
     fn store_report(&mut self, mut report: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
         complete(&mut report);

@@ -24,6 +24,11 @@ impl SessionFilter {
     }
 
     #[inline(always)]
+    pub fn prefetch(&self, session: SessionId) {
+        self.0.get(get_position(session).0).map(lotus_types::prefetch);
+    }
+
+    #[inline(always)]
     pub fn may_contain(&self, session: SessionId) -> bool {
         let (index, bit) = get_position(session);
         self.0.get(index).is_some_and(|&word| word & bit != 0)

@@ -226,7 +226,7 @@ impl OutputSink for LiveSink<'_> {
     #[inline(always)]
     fn store_report(&mut self, routed: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
         self.meter.handle_report(routed.session, &routed.report.kind);
-        let routed = self.reports.push(routed.position, routed);
+        let routed = self.reports.push_report(routed);
         complete(routed);
         if let Some(streams) = &mut self.streams {
             streams.send_report(routed);

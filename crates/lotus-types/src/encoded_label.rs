@@ -4,9 +4,11 @@
 //! Each type has the same `serde` encoding as the label that it stands for.
 
 use crate::{
-    Account, ClientOrderId, OrderLabel, OrderOptions, Price, ReportLabels, RequestKind,
+    Account, ClientOrderId, OrderLabel, OrderOptions, Price, Quantity, ReportLabels, RequestKind,
     RequestLabel, Sequence, Side, TargetState, TimeInForce,
 };
+use arrayvec::ArrayString;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -65,6 +67,64 @@ fn take_text<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     input.split_off(..length.into())
 }
 
+/// Decodes the value at the start of `input`, and advances `input`.
+#[inline(never)]
+fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *input) = postcard::take_from_bytes(input).ok()?;
+    Some(value)
+}
+
+/// Like [`take_value`], without a call for a number below 2^28.
+#[inline(always)]
+fn take_number<T: DeserializeOwned + From<u32>>(input: &mut &[u8]) -> Option<T> {
+    let mut number = 0;
+    for (index, &byte) in input.iter().take(4).enumerate() {
+        number |= u32::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            *input = &input[index + 1..];
+            return Some(number.into());
+        }
+    }
+    take_value(input)
+}
+
+#[inline(always)]
+fn take_flag(input: &mut &[u8]) -> Option<bool> {
+    input.split_off_first().filter(|&&byte| byte < 2).map(|&byte| byte == 1)
+}
+
+/// Takes the fields of a [`RequestLabel`] before its texts.
+#[inline(always)]
+fn take_request_start(input: &mut &[u8]) -> Option<(RequestKind, u32, Option<Side>)> {
+    let kind = match **input {
+        [0, ..] => input
+            .split_off_first()
+            .and_then(|_| take_number(input))
+            .map(|it| RequestKind::New(Quantity(it))),
+        [1, ..] => input.split_off_first().map(|_| RequestKind::Cancel),
+        _ => take_value(input),
+    }?;
+    let message_number = take_number(input)?;
+    let side = match **input {
+        [1, side @ 0..=1, ref rest @ ..] => {
+            *input = rest;
+            Some(if side == 0 { Side::Buy } else { Side::Sell })
+        }
+        _ => take_value(input)?,
+    };
+    Some((kind, message_number, side))
+}
+
+/// Sets `destination`, which is empty, to `bytes`.
+#[inline(always)]
+fn copy_text<const N: usize>(bytes: &[u8], destination: &mut ArrayString<N>) -> Option<()> {
+    if !bytes.is_empty() {
+        destination.try_push_str(str::from_utf8(bytes).ok()?).ok()?;
+    }
+    Some(())
+}
+
 #[inline(always)]
 fn convert_to_text(bytes: &[u8]) -> &str {
     str::from_utf8(bytes).expect("the text was encoded or checked")
@@ -86,7 +146,7 @@ pub struct EncodedRequestLabel {
 impl EncodedRequestLabel {
     /// A placeholder for [`read_from`](Self::read_from).
     pub const EMPTY: Self = Self {
-        kind: RequestKind::New(crate::Quantity(0)),
+        kind: RequestKind::New(Quantity(0)),
         message_number: 0,
         text_offset: 4,
         length: 7,
@@ -96,9 +156,9 @@ impl EncodedRequestLabel {
     /// Becomes the label at the start of `input`, and advances `input`. Fails if that is malformed.
     #[inline]
     pub fn read_from(&mut self, input: &mut &[u8]) -> Option<()> {
-        let ((kind, message_number, _), texts) =
-            postcard::take_from_bytes::<(RequestKind, u32, Option<Side>)>(input).ok()?;
-        let mut rest = texts;
+        let mut rest = *input;
+        let (kind, message_number, _) = take_request_start(&mut rest)?;
+        let texts = rest;
         for capacity in [NAME_CAPACITY, NAME_CAPACITY, ACCOUNT_CAPACITY] {
             take_text(&mut rest).filter(|text| text.len() <= capacity)?;
         }
@@ -155,7 +215,7 @@ impl From<&RequestLabel> for EncodedRequestLabel {
 }
 
 /// The fields of an [`OrderLabel`], with borrowed texts.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize)]
 #[expect(missing_docs, reason = "`OrderLabel` describes them")]
 pub struct OrderLabelFields<'a> {
     #[serde(serialize_with = "serialize_text")]
@@ -166,6 +226,26 @@ pub struct OrderLabelFields<'a> {
     #[serde(serialize_with = "serialize_text")]
     pub account: &'a [u8],
     pub terms: Option<(TimeInForce, OrderOptions)>,
+}
+
+impl<'a> OrderLabelFields<'a> {
+    #[inline(always)]
+    fn take_from(input: &mut &'a [u8]) -> Option<Self> {
+        Some(Self {
+            client_order_id: take_text(input)?,
+            entry_sequence: Sequence(take_number(input)?),
+            price: if take_flag(input)? { Some(Price(take_number(input)?)) } else { None },
+            has_executed: take_flag(input)?,
+            account: take_text(input)?,
+            terms: match **input {
+                [1, 0, 0, 0, 0, ref rest @ ..] => {
+                    *input = rest;
+                    Some((TimeInForce::Day, OrderOptions::NONE))
+                }
+                _ => take_value(input)?,
+            },
+        })
+    }
 }
 
 #[inline(always)]
@@ -199,7 +279,7 @@ impl EncodedOrderLabel {
     /// Decodes it without copying a text.
     #[inline]
     pub fn get_fields(&self) -> OrderLabelFields<'_> {
-        postcard::from_bytes(&self.0).expect("the bytes were encoded")
+        OrderLabelFields::take_from(&mut self.as_bytes()).expect("the bytes were encoded")
     }
 }
 
@@ -218,13 +298,64 @@ impl From<OrderLabelFields<'_>> for EncodedOrderLabel {
 }
 
 /// The fields of [`ReportLabels`] after its two labels.
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "`ReportLabels` describes them")]
 pub struct ReportDetails {
     pub target: TargetState,
     pub is_format_1: bool,
     pub is_format_1_trade: bool,
     pub replaced_name: Option<ClientOrderId>,
+}
+
+/// The encoding of the default [`ReportDetails`].
+const DEFAULT_DETAILS: &[u8; 4] = &[0; 4];
+
+impl ReportLabels {
+    /// Decodes the labels at the start of `input` in place, and advances `input`.
+    pub fn take_boxed(input: &mut &[u8]) -> Option<Box<Self>> {
+        let mut labels = Box::<Self>::default();
+        let (name, account) = (ClientOrderId::new(), Account::new());
+        if take_flag(input)? {
+            let (kind, message_number, side) = take_request_start(input)?;
+            let request = labels.request.insert(RequestLabel {
+                kind,
+                message_number,
+                side,
+                client_order_id: name,
+                original_client_order_id: name,
+                account,
+            });
+            copy_text(take_text(input)?, &mut request.client_order_id)?;
+            copy_text(take_text(input)?, &mut request.original_client_order_id)?;
+            copy_text(take_text(input)?, &mut request.account)?;
+        }
+        if take_flag(input)? {
+            let fields @ OrderLabelFields { entry_sequence, price, has_executed, terms, .. } =
+                OrderLabelFields::take_from(input)?;
+            let order = labels.order.insert(OrderLabel {
+                client_order_id: name,
+                entry_sequence,
+                price,
+                has_executed,
+                account,
+                terms,
+            });
+            copy_text(fields.client_order_id, &mut order.client_order_id)?;
+            copy_text(fields.account, &mut order.account)?;
+        }
+        match input.strip_prefix(DEFAULT_DETAILS) {
+            Some(rest) => *input = rest,
+            None => {
+                ReportDetails {
+                    target: labels.target,
+                    is_format_1: labels.is_format_1,
+                    is_format_1_trade: labels.is_format_1_trade,
+                    replaced_name: labels.replaced_name,
+                } = take_value(input)?
+            }
+        }
+        Some(labels)
+    }
 }
 
 /// [`ReportLabels`].
@@ -235,30 +366,42 @@ pub struct EncodedReportLabels {
     bytes: SmallVec<[u8; 112]>,
 }
 
-impl EncodedReportLabels {
-    /// Joins the encodings. `None` stands for the default `details`.
+impl Default for EncodedReportLabels {
     #[inline]
-    pub fn create_boxed(
+    fn default() -> Self {
+        Self {
+            name_offset: 0,
+            bytes: SmallVec::from_buf_and_len([0; _], 2 + DEFAULT_DETAILS.len()),
+        }
+    }
+}
+
+impl EncodedReportLabels {
+    /// Replaces the contents, in the same allocation. `None` stands for the default `details`.
+    #[inline]
+    pub fn set_parts(
+        &mut self,
         request: Option<&EncodedRequestLabel>,
         order: Option<&EncodedOrderLabel>,
         details: Option<&ReportDetails>,
-    ) -> Box<Self> {
-        let name_offset = request.map_or(0, |request| 1 + request.text_offset);
-        let mut labels = Box::new(Self { name_offset, bytes: SmallVec::new() });
+    ) {
+        self.name_offset = request.map_or(0, |request| 1 + request.text_offset);
         let parts = [request.map(|it| it.as_bytes()), order.map(|it| it.as_bytes())];
-        // The default of each detail is encoded as one zero.
-        let buffer = &mut [0; MAX_LABEL_LENGTH];
-        let details = match details {
-            Some(details) => postcard::to_slice(details, buffer).expect("the details fit"),
-            None => &buffer[..4],
+        let mut buffer;
+        let details: &[u8] = match details {
+            Some(details) => {
+                buffer = [0; MAX_LABEL_LENGTH];
+                postcard::to_slice(details, &mut buffer).expect("the details fit")
+            }
+            None => DEFAULT_DETAILS,
         };
         let [request, order] = parts.map(Option::unwrap_or_default);
         let length = 2 + request.len() + order.len() + details.len();
-        labels.bytes = match length <= labels.bytes.inline_size() {
-            true => SmallVec::from_buf_and_len([0; _], length),
-            false => vec![0; length].into(),
-        };
-        let mut output = &mut labels.bytes[..];
+        match length <= self.bytes.inline_size() {
+            true => self.bytes = SmallVec::from_buf_and_len([0; _], length),
+            false => self.bytes.resize(length, 0),
+        }
+        let mut output = &mut self.bytes[..];
         for part in [request, order] {
             let (tag, rest) = output.split_first_mut().expect("the length includes the tags");
             let (destination, rest) = rest.split_at_mut(part.len());
@@ -266,7 +409,6 @@ impl EncodedReportLabels {
             (*tag, output) = (u8::from(!part.is_empty()), rest);
         }
         output.copy_from_slice(details);
-        labels
     }
 
     /// Returns the encoding.
@@ -286,11 +428,13 @@ impl From<&ReportLabels> for EncodedReportLabels {
     fn from(labels: &ReportLabels) -> Self {
         let ReportLabels { request, order, target, is_format_1, is_format_1_trade, replaced_name } =
             *labels;
-        *Self::create_boxed(
+        let mut encoded = Self::default();
+        encoded.set_parts(
             request.as_ref().map(Into::into).as_ref(),
             order.as_ref().map(Into::into).as_ref(),
             Some(&ReportDetails { target, is_format_1, is_format_1_trade, replaced_name }),
-        )
+        );
+        encoded
     }
 }
 
@@ -299,7 +443,7 @@ mod tests {
     use super::*;
     use crate::{
         AveragePrice, BusinessDate, Capacity, FinalStatus, FinishedOrder, MarkedSide, OrderTerms,
-        Quantity, RestatedTerms, SelfTradePrevention, ShortSale,
+        RestatedTerms, SelfTradePrevention, ShortSale,
     };
 
     /// Returns labels in which every field has its longest encoding.
@@ -362,7 +506,8 @@ mod tests {
             for order in [None, longest.order] {
                 let labels = ReportLabels { request, order, ..longest };
                 let encoded = EncodedReportLabels::from(&labels);
-                let plain = EncodedReportLabels::create_boxed(
+                let mut plain = encoded.clone();
+                plain.set_parts(
                     request.as_ref().map(Into::into).as_ref(),
                     order.map(|it| EncodedOrderLabel::from(&it).get_fields().into()).as_ref(),
                     None,
@@ -373,6 +518,41 @@ mod tests {
                 assert_eq!(plain.as_bytes(), postcard::to_stdvec(&expected).unwrap());
                 let name = request.as_ref().map(|it| it.client_order_id.as_bytes());
                 assert_eq!(encoded.find_request_name(), name);
+            }
+        }
+    }
+
+    #[test]
+    fn decodes_report_labels_like_postcard() {
+        let longest = create_longest_labels();
+        let (name, account) = ("a".parse().unwrap(), Account::new());
+        let request = RequestLabel {
+            side: Some(Side::Buy),
+            client_order_id: name,
+            ..EncodedRequestLabel::EMPTY.decode()
+        };
+        let terms = Some((TimeInForce::Day, OrderOptions::NONE));
+        let order = OrderLabel {
+            client_order_id: name,
+            entry_sequence: Sequence(1 << 27),
+            price: Some(Price(1 << 28)),
+            has_executed: false,
+            account,
+            terms,
+        };
+        let plain =
+            ReportLabels { request: Some(request), order: Some(order), ..Default::default() };
+        for labels in [longest, plain, EncodedReportLabels::default().decode()] {
+            let bytes = postcard::to_stdvec(&labels).unwrap();
+            for (index, value) in (0..bytes.len()).flat_map(|i| [0, 1, 2, 3, 41].map(|it| (i, it)))
+            {
+                let mut bytes = bytes.clone();
+                bytes[index] = value;
+                let mut input = &bytes[..];
+
+                let actual = ReportLabels::take_boxed(&mut input).map(|it| (*it, input));
+
+                assert_eq!(actual, postcard::take_from_bytes(&bytes).ok(), "{index}: {value}");
             }
         }
     }

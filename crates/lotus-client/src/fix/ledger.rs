@@ -85,6 +85,12 @@ impl Ledger {
         })
     }
 
+    /// Starts loading what the next request or report needs.
+    pub fn prefetch_state(&self) {
+        self.entries.back().map(lotus_types::prefetch);
+        self.report_numbers.iter().step_by(8).take(8).for_each(lotus_types::prefetch);
+    }
+
     pub fn get_partition_count(&self) -> u16 {
         self.report_numbers.len() as u16
     }
@@ -152,7 +158,11 @@ impl Ledger {
     fn find_by_name(&self, name: RequestName) -> Option<usize> {
         match name {
             RequestName::CreatedOrder(order_id) => {
-                self.find_by_number(*self.creators.get(&order_id)?)
+                // A quiet session's answer is for its last request, and its table is not cached.
+                match self.entries.back()?.request.action.get_created_order_id() == Some(order_id) {
+                    true => Some(self.entries.len() - 1),
+                    false => self.find_by_number(*self.creators.get(&order_id)?),
+                }
             }
             RequestName::Id(id) => self.find_entry(id.0, |entry| entry.request.request_id.0),
         }

@@ -118,6 +118,7 @@ impl FixSessionState {
         symbol: Symbol,
         action: Action,
     ) -> Result<SentRequest, SendError> {
+        self.ledger.prefetch_state();
         self.set_time(now);
         let is_logged_in = self.is_logged_in();
         let connection = self.connection.as_mut().filter(|_| is_logged_in);
@@ -282,6 +283,7 @@ impl StateMachine for FixSessionState {
         bytes: &[u8],
         events: &mut Vec<SessionEvent>,
     ) -> usize {
+        self.ledger.prefetch_state();
         self.set_time(now);
         let mut offset = 0;
         while self.is_current(id) {

@@ -285,14 +285,14 @@ impl Gateway {
     #[inline(never)]
     pub(super) fn prefetch_fix_session(&self, session: SessionId, partition: PartitionId) {
         let Some(address) = self.find_session(session) else { return };
-        let _ = address.call(|session, _| {
-            session.prefetch_fix_state();
-            if let (Some(FixState::Open(open)), Some(member)) = (&session.fix, &session.member) {
-                member.prefetch_partition(partition);
-                prefetch(&*session.connection);
-                open.1.prefetch_partition(partition);
-            }
-        });
+        address.prefetch_state();
+        let Some(session) = address.borrow_state() else { return };
+        session.prefetch_fix_state();
+        if let (Some(FixState::Open(open)), Some(member)) = (&session.fix, &session.member) {
+            member.prefetch_partition(partition);
+            prefetch(&*session.connection);
+            open.1.prefetch_partition(partition);
+        }
     }
 }
 

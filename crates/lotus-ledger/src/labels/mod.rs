@@ -11,9 +11,9 @@ use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
 use live_orders::LiveOrders;
 use lotus_types::{
-    Action, EncodedOrderLabel, EncodedReportLabels, EncodedRequestLabel, OrderId, OrderLabel,
-    OrderLabelFields, ProtectionAction, RejectReason, Report, ReportDetails, ReportKind, RequestId,
-    RequestKind, SessionId, Symbol, TargetState,
+    Action, EncodedOrderLabel, EncodedRequestLabel, OrderId, OrderLabel, OrderLabelFields,
+    ProtectionAction, RejectReason, Report, ReportDetails, ReportKind, RequestId, RequestKind,
+    SessionId, Symbol, TargetState,
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
@@ -74,7 +74,7 @@ impl LabelTable {
     }
 
     /// Starts loading what [`Self::find_alias`] reads for the request that has just started.
-    fn prefetch_alias(&mut self, symbol: Symbol) {
+    pub fn prefetch_alias(&mut self, symbol: Symbol) {
         if let Some(request) =
             self.request.as_mut().filter(|it| it.label.kind == RequestKind::Cancel)
         {
@@ -86,12 +86,7 @@ impl LabelTable {
     /// Returns the action of a labeled request that names an order by a decimal id of 2^63 or more,
     /// as reports name a native order. The gateway has hashed that text like a `ClOrdID`.
     #[inline(never)]
-    pub fn resolve_native_id(
-        &mut self,
-        command: &RequestCommand,
-        symbol: Symbol,
-    ) -> Option<Action> {
-        self.prefetch_alias(symbol);
+    pub fn resolve_native_id(&self, command: &RequestCommand, symbol: Symbol) -> Option<Action> {
         let (label, mut action) =
             (command.label.as_ref().filter(|_| self.rules_version >= 3)?, command.action);
         let (order_id, name) = match &mut action {
@@ -143,12 +138,14 @@ impl LabelTable {
         })
     }
 
-    /// Follows a report's change to its order, and sets its labels.
+    /// Follows a report's change to its order, and replaces its labels.
     #[inline(always)]
     pub fn handle_report(&mut self, routed: &mut RoutedReport) {
         let has_labels = self.session_filter.may_contain(routed.session);
         if has_labels || self.rules_version < 2 {
             self.set_labels(routed);
+        } else if routed.labels.is_some() {
+            routed.labels = None;
         }
     }
 
@@ -214,8 +211,14 @@ impl LabelTable {
                 );
             }
         }
-        routed.labels = has_labels
-            .then(|| EncodedReportLabels::create_boxed(request, order.as_ref(), details.as_ref()));
+        match has_labels {
+            true => routed.labels.get_or_insert_default().set_parts(
+                request,
+                order.as_ref(),
+                details.as_ref(),
+            ),
+            false => routed.labels = None,
+        }
         if is_outcome {
             self.request = None;
         }

@@ -21,9 +21,11 @@ impl LabelPrefetcher {
     #[inline]
     pub fn add_request(&mut self, ledger: &Ledger, request: &RequestCommand) {
         let RequestCommand { session, instrument, ref action, .. } = *request;
-        ledger.instruments.get(instrument as usize).map(|it| prefetch(&it.symbol));
+        ledger.instruments.get(instrument as usize).map(|it| &it.symbol).map(prefetch);
         ledger.sessions.labels.recent_orders.sessions.prefetch_shard(session);
         ledger.sessions.id_history.last_entries.prefetch_shard(session);
+        ledger.sessions.labels.session_filter.prefetch(session);
+        ledger.sessions.id_history.sessions.prefetch(session);
         let created_id = action.get_created_order_id();
         let named_id = Some(action.get_order_id()).filter(|&id| Some(id) != created_id);
         self.orders.extend(created_id.map(|id| (session, id, instrument, false)));

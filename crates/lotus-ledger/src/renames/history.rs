@@ -85,8 +85,13 @@ impl IdHistory {
         if rules_version >= 4 {
             self.entry_count += 1;
             position = self.entry_count;
-            let last_entry = self.last_entries.get_or_insert(LastEntry { session, position: 0 });
-            previous_position = std::mem::replace(&mut last_entry.position, position);
+            previous_position = match self.last_entries.get_mut(session) {
+                Some(last_entry) => std::mem::replace(&mut last_entry.position, position),
+                None => {
+                    self.last_entries.insert(LastEntry { session, position });
+                    0
+                }
+            };
         }
         let time_ms = report.timestamp.0 / 1_000_000;
         let interval = time_ms.saturating_sub(std::mem::replace(&mut self.last_time_ms, time_ms));

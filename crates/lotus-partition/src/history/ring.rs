@@ -1,5 +1,6 @@
 //! The most recent items of a numbered stream.
 
+use lotus_ledger::RoutedReport;
 use std::ops::Range;
 
 const PREFETCH_DISTANCE: u64 = 4;
@@ -78,6 +79,22 @@ impl<T: Clone> Ring<T> {
 
     pub fn iterate_newest_first(&self) -> impl Iterator<Item = &T> {
         self.get_numbers().rev().filter_map(|number| self.get(number))
+    }
+}
+
+impl Ring<RoutedReport> {
+    /// Appends `report` with the labels of the report that it drops, which the caller must replace.
+    /// Reusing their allocation saves a cache miss to free it, and another to allocate the next.
+    #[inline(always)]
+    pub(crate) fn push_report(&mut self, report: RoutedReport) -> &mut RoutedReport {
+        let later_index = self.get_slot_index(report.position.wrapping_add(PREFETCH_DISTANCE / 2));
+        self.slots[later_index]
+            .as_ref()
+            .and_then(|it| it.labels.as_deref())
+            .map(lotus_types::prefetch);
+        let index = self.get_slot_index(report.position);
+        let labels = self.slots[index].as_mut().and_then(|oldest| oldest.labels.take());
+        self.push(report.position, RoutedReport { labels, ..report })
     }
 }
 

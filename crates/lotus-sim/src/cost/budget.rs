@@ -64,3 +64,9 @@ fn check_budget(load: Load, budget: u64) {
 fn keeps_a_request_within_its_instruction_budget() {
     check_budget(LOAD, 21_500);
 }
+
+/// Half of its sessions use FIX, so a FIX request takes twice the count less that of a native one.
+#[test]
+fn keeps_a_load_with_fix_requests_within_its_instruction_budget() {
+    check_budget(Load { has_fix_sessions: true, has_refusals: false, ..LOAD }, 40_000);
+}
