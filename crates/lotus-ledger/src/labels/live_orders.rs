@@ -94,15 +94,22 @@ impl LiveOrders {
         (hash, index.find_slot(hash, has_key))
     }
 
+    /// Like [`Self::find_slot`], but a table without labels allocates no index.
+    #[inline(always)]
+    fn find_occupied_slot(&self, key: &OrderKey) -> Option<(u32, u32)> {
+        let (hash, slot_index) = (self.entry_count > 0).then(|| self.find_slot(key))?;
+        Some((hash, slot_index?))
+    }
+
     pub fn get(&self, key: &OrderKey) -> Option<&EncodedOrderLabel> {
-        match &self.slots[self.find_slot(key).1? as usize] {
+        match &self.slots[self.find_occupied_slot(key)?.1 as usize] {
             Slot::Occupied(_, label) => Some(label),
             Slot::Vacant(_) => None,
         }
     }
 
     pub fn contains_key(&self, key: &OrderKey) -> bool {
-        self.find_slot(key).1.is_some()
+        self.find_occupied_slot(key).is_some()
     }
 
     /// Inserts `label`, or replaces that of `key`.
@@ -126,7 +133,7 @@ impl LiveOrders {
 
     #[inline]
     pub fn remove(&mut self, key: &OrderKey) -> Option<EncodedOrderLabel> {
-        let (hash, Some(slot_index)) = self.find_slot(key) else { return None };
+        let (hash, slot_index) = self.find_occupied_slot(key)?;
         self.index.get_mut().expect("find_slot has built it").remove_slot(hash, slot_index);
         self.entry_count -= 1;
         let vacant = Slot::Vacant(self.first_vacant_index.replace(slot_index));
