@@ -33,7 +33,7 @@ pub struct Load {
     pub partition_count: u16,
     /// The sessions that share the requests equally.
     pub session_count: usize,
-    /// Whether every second session uses FIX.
+    /// Whether every second session uses FIX. Only those then send requests.
     pub has_fix_sessions: bool,
     /// Whether every second session's replaces change the order's id, and the orders and replaces of
     /// one session expire before they arrive.
@@ -116,7 +116,7 @@ fn send_requests(
 ) -> Verdict {
     let (start_time, mut sent_count) = (simulation.now, 0);
     while sent_count < load.request_count {
-        let index = random.draw_index(flows.len());
+        let index = random.draw_index(flows.len()) & !usize::from(load.has_fix_sessions);
         for _ in 0..load.burst_length {
             let (symbol, action) = flows[index].generate_request(&simulation.plan, random);
             simulation.access_member(index, |member, context| {
@@ -191,7 +191,10 @@ pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
             node.turn_cost = load.iteration_time.as_nanos() as u64;
         }
         let mut flows = vec![OrderFlow::default(); load.session_count];
-        flows.iter_mut().step_by(2).for_each(|flow| flow.changes_order_ids = load.has_refusals);
+        flows
+            .iter_mut()
+            .step_by(2)
+            .for_each(|flow| flow.changes_order_ids = load.has_refusals || load.has_fix_sessions);
         let request_counts = [load.request_count / WARM_UP_DIVISOR, load.request_count];
         for request_count in request_counts {
             send_requests(simulation, Load { request_count, ..load }, &mut flows, &mut random)?;

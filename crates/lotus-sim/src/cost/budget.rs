@@ -65,8 +65,7 @@ fn keeps_a_request_within_its_instruction_budget() {
     check_budget(LOAD, 21_500);
 }
 
-/// Half of its sessions use FIX, so a FIX request takes twice the count less that of a native one.
 #[test]
-fn keeps_a_load_with_fix_requests_within_its_instruction_budget() {
-    check_budget(Load { has_fix_sessions: true, has_refusals: false, ..LOAD }, 40_000);
+fn keeps_a_fix_request_within_its_instruction_budget() {
+    check_budget(Load { has_fix_sessions: true, has_refusals: false, ..LOAD }, 60_500);
 }
