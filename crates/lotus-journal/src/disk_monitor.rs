@@ -63,8 +63,7 @@ pub(crate) struct SharedDisk {
     is_awaiting_checkpoints: AtomicBool,
     /// With the time until which the reserve is leased.
     status: Mutex<(DiskStatus, Time)>,
-    /// The available bytes below which a released reserve admits no more writes.
-    min_reserve_size: u64,
+    reserve_size: u64,
 }
 
 impl SharedDisk {
@@ -73,7 +72,7 @@ impl SharedDisk {
             is_normal: true.into(),
             is_awaiting_checkpoints: false.into(),
             status: Mutex::new((DiskStatus::default(), Time::ZERO)),
-            min_reserve_size: options.disk_reserve_size / 8,
+            reserve_size: options.disk_reserve_size,
         }
     }
 
@@ -93,8 +92,13 @@ impl SharedDisk {
         let (DiskStatus { level, available_bytes, is_reserve_released }, lease_end) =
             *self.lock_status();
         let has_reserve = (is_reserve_released || now < lease_end)
-            && available_bytes >= Some(self.min_reserve_size);
+            && available_bytes >= Some(self.reserve_size / 8);
         if has_reserve { level.min(DiskLevel::Critical) } else { level }
+    }
+
+    pub fn has_spare_space(&self, factor: u64) -> bool {
+        let min_byte_count = self.reserve_size.saturating_mul(factor);
+        self.get_status().available_bytes.is_none_or(|count| count >= min_byte_count)
     }
 
     pub fn release_reserve(&self) {

@@ -168,6 +168,11 @@ impl Journal {
         }
     }
 
+    /// Returns whether the last measurement has found `factor` times `disk_reserve_size` available.
+    pub fn has_spare_space(&self, factor: u64) -> bool {
+        self.disk.has_spare_space(factor)
+    }
+
     /// Lets a full disk take writes down to an eighth of `disk_reserve_size`, until it leaves that
     /// level, so that its groups can commit an entry that frees space.
     pub fn release_reserve(&self) {

@@ -10,6 +10,7 @@ use crate::history::{ClosedDays, HistoryError, RetentionGoal, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
 use lotus_frames::RetentionReport;
+use lotus_journal::DiskLevel;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -29,12 +30,14 @@ pub(super) struct Retention {
     pub status: RetentionStatus,
     /// The work between two of its steps.
     days: Option<ClosedDays>,
+    /// The work for a newer goal, which replaces that of `job` when its step ends.
+    next_days: Option<ClosedDays>,
     job: Option<Job<(ClosedDays, Result<(), HistoryError>)>>,
     has_timed_out: bool,
     /// Whether it waits for `ERROR_DELAY` to pass.
     is_delayed: bool,
-    /// The last goal for which the work has ended without an error.
-    reached_goal: Option<RetentionGoal>,
+    /// The goal of the work that was started last, unless that has failed.
+    started_goal: Option<RetentionGoal>,
     /// See [`RetentionReport::verified_index`].
     verified_index: u64,
     /// The number of entries that awaited a backfill at the start of the work, if any did, and when
@@ -48,10 +51,11 @@ impl Retention {
             partition,
             status: RetentionStatus::default(),
             days: None,
+            next_days: None,
             job: None,
             has_timed_out: false,
             is_delayed: false,
-            reached_goal: None,
+            started_goal: None,
             verified_index: 0,
             backfill_progress: None,
         }
@@ -80,14 +84,24 @@ impl Retention {
             && self.backfill_progress.is_some_and(|(_, time)| now < time + BACKFILL_TIMEOUT)
     }
 
-    /// Starts the work for `goal`, which must be that of the present ledger, unless it is busy.
+    /// Returns the time between the last step of `days` and the next.
+    fn get_pause(&self, days: &ClosedDays) -> Duration {
+        match days.needs_pause {
+            false => Duration::ZERO,
+            // No order waits for this disk, and only the removal of a day can free it.
+            true if self.partition.group.get_disk_level() >= DiskLevel::Critical => {
+                COPY_STEP_INTERVAL
+            }
+            true => COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT,
+        }
+    }
+
+    /// Starts the work for `goal`, which must be that of the present ledger. It replaces the work
+    /// for an earlier goal, so that an expired day is removed before later ones are read back.
     fn start_work(&mut self, goal: &RetentionGoal, context: &mut Context<Self>) {
         let partition = &self.partition;
-        if self.job.is_some()
-            || self.days.is_some()
-            || self.is_delayed
-            || self.reached_goal.as_ref() == Some(goal)
-        {
+        let latest_goal = self.next_days.as_ref().map(|days| &days.goal);
+        if self.is_delayed || latest_goal.or(self.started_goal.as_ref()) == Some(goal) {
             return;
         }
         let Some(ends) = partition.access_ledger(list_period_ends) else {
@@ -100,15 +114,24 @@ impl Retention {
         }
         let Some(history) = partition.capture_history() else { return };
         let (name, directory) = (partition.get_copy_name(), partition.archive_directory.clone());
-        let mut days =
-            ClosedDays::new(history, ends, name, directory, goal.clone(), partition.options);
+        let days = ClosedDays::new(history, ends, name, directory, goal.clone(), partition.options);
+        if self.job.is_some() {
+            self.next_days = Some(days);
+        } else {
+            self.replace_work(days, context);
+        }
+    }
+
+    fn replace_work(&mut self, mut days: ClosedDays, context: &mut Context<Self>) {
+        let previous_goal = self.started_goal.replace(days.goal.clone());
+        let has_same_entries = days.goal.peer_first_index.is_none()
+            && previous_goal.is_some_and(|goal| goal.lost_gaps == days.goal.lost_gaps);
+        if let Some(previous) = self.days.take().filter(|_| has_same_entries) {
+            days.continue_copy(previous);
+        }
         // Only the copies that await their expiry stay verified.
-        let is_verified = |reached: RetentionGoal| {
-            goal.peer_first_index.is_none() && reached.lost_gaps == goal.lost_gaps
-        };
-        let is_still_verified = self.reached_goal.take().is_some_and(is_verified);
         self.verified_index =
-            if is_still_verified { self.verified_index.min(goal.due_boundary) } else { 0 };
+            if has_same_entries { self.verified_index.min(days.goal.due_boundary) } else { 0 };
         days.verified_index = self.verified_index;
         self.days = Some(days);
         self.update_backfill_progress();
@@ -180,25 +203,29 @@ impl Process for Retention {
         {
             self.status = RetentionStatus { finished_day_count: days.finished_count, error: None };
         }
-        let delay = match result {
-            Ok(()) if days.get_next_queue().is_none() => {
-                (self.reached_goal, self.status.error) = (Some(days.goal), None);
+        let next_days = self.next_days.take();
+        let error = match result {
+            Ok(()) => {
+                let delay = self.get_pause(&days);
+                self.days = days.get_next_queue().map(|_| days);
+                if self.days.is_some() {
+                    context.set_timer(context.get_time() + delay);
+                } else {
+                    self.status.error = None;
+                }
+                if let Some(days) = next_days {
+                    self.replace_work(days, context);
+                }
                 return Ok(());
             }
-            Ok(()) => {
-                self.days = Some(days);
-                COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT
-            }
             Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
-            Err(error) => {
-                if !self.awaits_backfill(&error, context.get_time()) {
-                    self.report_error(error.to_string());
-                }
-                self.is_delayed = true;
-                ERROR_DELAY
-            }
+            Err(error) => error,
         };
-        context.set_timer(context.get_time() + delay);
+        if !self.awaits_backfill(&error, context.get_time()) {
+            self.report_error(error.to_string());
+        }
+        (self.started_goal, self.is_delayed) = (None, true);
+        context.set_timer(context.get_time() + ERROR_DELAY);
         Ok(())
     }
 }

@@ -258,7 +258,14 @@ impl Group {
 
     /// Calls [`Journal::lease_reserve`](lotus_journal::Journal::lease_reserve).
     pub fn lease_disk_reserve(&self, duration: std::time::Duration) {
-        let _ = self.address.call(|process, _| process.lease_disk_reserve(duration));
+        let _ = self.address.call(|process, _| process.get_journal().lease_reserve(duration));
+    }
+
+    /// Calls [`Journal::has_spare_space`](lotus_journal::Journal::has_spare_space).
+    pub fn has_spare_space(&self, factor: u64) -> bool {
+        self.address
+            .call(|process, _| process.get_journal().has_spare_space(factor))
+            .unwrap_or(true)
     }
 
     /// Returns the gaps of the archive that every other replica, running or retiring, has answered

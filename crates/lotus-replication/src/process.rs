@@ -213,8 +213,8 @@ impl ReplicaProcess {
         true
     }
 
-    pub fn lease_disk_reserve(&self, duration: std::time::Duration) {
-        self.services.journal.lease_reserve(duration);
+    pub fn get_journal(&self) -> &lotus_journal::Journal {
+        &self.services.journal
     }
 
     #[inline(never)]

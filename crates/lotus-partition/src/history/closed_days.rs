@@ -155,6 +155,8 @@ pub(crate) struct ClosedDays {
     pub finished_count: usize,
     /// The last end of a period up to `goal.due_boundary` at which the history can start.
     pub verified_index: u64,
+    /// Whether the last step has copied or read a full portion of a day, and more of it remains.
+    pub needs_pause: bool,
     /// The ranges of the current day whose copies are complete.
     copied_ranges: Vec<RangeInclusive<u64>>,
     /// How far the copy of these indexes has got.
@@ -183,10 +185,16 @@ impl ClosedDays {
             venue_options,
             finished_count: 0,
             verified_index: 0,
+            needs_pause: false,
             copied_ranges: Vec::new(),
             copy,
             missing_snapshot,
         }
+    }
+
+    /// Continues the unfinished copy or check of `previous`, the work for an earlier goal.
+    pub fn continue_copy(&mut self, previous: Self) {
+        self.copy = previous.copy;
     }
 
     /// Returns the queue in which to run the next step, unless every day is finished.
@@ -210,6 +218,7 @@ impl ClosedDays {
 
     pub fn run_step(&mut self) -> Result<(), HistoryError> {
         let archive = self.history.log.archive.clone();
+        self.needs_pause = false;
         if let Some(index) = self.goal.peer_first_index.take() {
             return Ok(archive.lower_first_index(index)?);
         } else if let Some(index) = self.missing_snapshot.take() {
@@ -270,8 +279,15 @@ impl ClosedDays {
                 lacks_first_entry: range.lacks_first_entry,
                 needs_check: (is_expired || is_due) && day.index > self.verified_index,
             };
-            let stage = self.copy.take().filter(|(copied_indexes, _)| *copied_indexes == indexes);
-            let stage = copy.run_step(stage.map(|(_, stage)| stage).unwrap_or_default())?;
+            let stage = self.copy.take_if(|(copied_indexes, _)| *copied_indexes == indexes);
+            let stage = stage.map(|(_, stage)| stage).unwrap_or_default();
+            let was_copying = matches!(stage, CopyStage::Copying(_));
+            let stage = copy.run_step(stage)?;
+            self.needs_pause = match stage {
+                CopyStage::Copying(_) => was_copying,
+                CopyStage::Checking(_) => true,
+                CopyStage::Inspecting | CopyStage::LacksSnapshot | CopyStage::Complete => false,
+            };
             if !matches!(stage, CopyStage::Complete) {
                 self.missing_snapshot =
                     matches!(stage, CopyStage::LacksSnapshot).then_some(*indexes.start());
@@ -291,7 +307,7 @@ impl ClosedDays {
             self.finished_count += 1;
             return Ok(());
         }
-        if (is_expired || is_due || later_days.is_empty())
+        if (is_expired || (is_due && day.index > self.verified_index) || later_days.is_empty())
             && archive.verify_snapshot(day.index).is_err()
         {
             self.missing_snapshot = Some(day.index);

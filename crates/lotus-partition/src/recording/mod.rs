@@ -25,7 +25,7 @@ use crate::Partition;
 use crate::history::{History, HistoryError, ItchCursors};
 use crate::state::PartitionState;
 use crc_fast::CrcAlgorithm;
-use lotus_journal::{Archive, DiskLevel};
+use lotus_journal::Archive;
 use lotus_ledger::Ledger;
 use lotus_runtime::{Job, JobQueue, Outcome, Time};
 use recorder::MemoryChunk;
@@ -193,7 +193,7 @@ impl PartitionState {
     fn maintain_recording(&mut self, partition: &Partition) -> Option<()> {
         let (recording, now) = (self.recording.as_mut()?, partition.system.get_time());
         if let Some(oldest) = recording.chunks.stored.first()
-            && (partition.group.get_disk_level() >= DiskLevel::Critical
+            && (!partition.group.has_spare_space(store::MIN_RESERVE_FACTOR)
                 || oldest.span.start.entry_index < self.ledger.retention_boundary)
         {
             recording.is_update_due = true;

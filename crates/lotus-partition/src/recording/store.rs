@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 /// Chunks yield their space until this many times `disk_reserve_size` is available.
-const MIN_RESERVE_FACTOR: u64 = 2;
+pub(super) const MIN_RESERVE_FACTOR: u64 = 2;
 /// Missing chunks are recomputed only above this factor, so that they are not removed again at once.
 const RECOMPUTATION_RESERVE_FACTOR: u64 = 4;
 /// A recomputation ends at the first snapshot after this many chunks.

@@ -65,3 +65,21 @@ fn gives_up_its_chunks_while_the_disk_is_short_of_space() {
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn gives_up_the_chunks_of_an_idle_partition_before_the_disk_is_critical() {
+    let violations = find_violations(0, set_small_chunks, |simulation, Roles { third, .. }| {
+        send_traffic(simulation, 500)?;
+        simulation.run_for(SECOND)?;
+        let chunk_count = list_files(simulation, third, "/output-").len();
+        let reserve_size = simulation.plan.store.disk_reserve_size;
+
+        simulation.nodes[third].set_free_bytes(Some(reserve_size * 3 / 2));
+        simulation.run_for(2 * SECOND)?;
+
+        assert!(list_files(simulation, third, "/output-").len() < chunk_count);
+        simulation.nodes[third].set_free_bytes(None);
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

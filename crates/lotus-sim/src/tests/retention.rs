@@ -535,3 +535,51 @@ fn expires_no_day_until_a_second_replica_has_archived_it() {
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+/// Ends `part_count` small parts of the journal, and waits for the copy of each.
+fn cut_small_parts(simulation: &mut Simulation, part_count: u32) -> Verdict {
+    (0..part_count).try_for_each(|cut_count| {
+        send_traffic(simulation, 10)?;
+        execute_request(simulation, MarketRequest::CutJournal { cut_count })?;
+        wait_for_days(simulation, &REPLICAS, cut_count as usize + 1)
+    })
+}
+
+#[test]
+fn copies_a_closed_part_as_soon_behind_many_earlier_ones() {
+    let adjust_plan = |plan: &mut Plan| plan.has_archive_directory = true;
+    let violations = find_violations(0, adjust_plan, |simulation, _| {
+        cut_small_parts(simulation, 40)?;
+        let start_time = simulation.now;
+
+        execute_request(simulation, MarketRequest::CutJournal { cut_count: 40 })?;
+        wait_for_days(simulation, &REPLICAS, 41)?;
+
+        let duration = simulation.now - start_time;
+        assert!(duration < 2 * SECOND, "the copy took {duration:?}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn removes_the_oldest_day_before_it_has_read_back_the_later_ones() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.has_archive_directory = true;
+        let (market, protection) = (plan.market.clone(), plan.protection);
+        plan.edited_rules = lotus_options::VenueRules { market, protection, ..Default::default() };
+        plan.edited_rules.retention.retained_day_count = Some(0);
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        cut_small_parts(simulation, 30)?;
+        let last_index = get_status(simulation, leader).commit_index;
+
+        edit_settings(simulation, leader)?;
+        simulation.run_for(SECOND)?;
+
+        let first_index = get_status(simulation, leader).history.first_index;
+        assert!(first_index > 1, "first_index is {first_index} of {last_index}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
