@@ -644,3 +644,34 @@ fn cancels_in_time_while_commits_are_slow() {
         assert_canceled(simulation, &[1], stop_time, 1000..3000)
     });
 }
+
+#[test]
+#[should_panic(expected = "expected 1000..4000")]
+fn known_issue_refused_logins_postpone_cancel_on_slow_disks() {
+    run_seeds(0..2, |simulation, seed| {
+        // The first run is the control, and has another range so that it cannot fail as expected.
+        let (has_logins, delay_ms) =
+            if seed == 0 { (false, 1000..3999) } else { (true, 1000..4000) };
+        start_client(simulation, Service::Fix, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay: 600 * MILLISECOND });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        let symbol = simulation.plan.instruments[0].symbol;
+        let mut stop_time = 0;
+
+        for order_id in 1..140 {
+            let order = create_order(order_id, Side::Buy, 5);
+            simulation
+                .access_member(1, |member, context| member.send_request(symbol, order, context));
+            simulation.run_for(100 * MILLISECOND)?;
+            if order_id == 20 {
+                stop_time = stop_client(simulation);
+            } else if has_logins && order_id > 20 && order_id % 5 == 1 {
+                send_refused_login(simulation, GATEWAY, 0);
+            }
+        }
+
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        simulation.run_for(5 * SECOND)?;
+        assert_canceled(simulation, &[1], stop_time, delay_ms)
+    });
+}
