@@ -43,7 +43,7 @@ With 300,000 orders and each node killed in turn 0.4 s after the start, the slow
 
 The simulator found that the outcome of a FIX request had lost its `ClOrdID`, which the ledger kept only until the next request. The job now stores it.
 
-**Not solved.** A mass cancel in one small book stays one command, and a session's first one still groups all of its orders. Making it a job would refuse the quotes that follow it.
+[Later](jobs.md), more commands became jobs, and an attach or a fence no longer completed one.
 
 On a quiet 32-core EPYC host, with six nodes under `steady` and all of these changes, in ms. These runs did not alternate with release 0.3.0.
 

@@ -1,7 +1,7 @@
-# Open: `credit_setting_logs_out_members`
+# The first credit limit of a venue logged members out
 
-- **Found by:** the independent test of the sizes area.
-- **Symptom:** The venue's first `max_traded_notional` stalls all nodes at once, so they log members out and stop trading for seconds.
-- **Cause:** lotus-ledger/src/risk/exposure.rs, `start_tracking`, inserts every live order of the partition into a map in one activation (0.25 s and a million reductions for 420,000 quotes). Every replica of every partition does so at the same moment, one after another on each thread. The nodes miss their heartbeats, suspect each other, reset their links, hold elections, and end their sessions with `Move`. A member's own first `lotus order set-limits --max-traded-notional` scans all firms' orders in the same loop (0.6 s with 3 million), and also resets the links.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/sizes/credit_setting_logs_out_members.py`, which is expected to fail.
+- **Found by** the independent test of sizes.
+- **Symptom.** With 5 million quotes, `set max_traded_notional` stopped all nodes for seconds. They missed their heartbeats and ended their sessions.
+- **Cause.** `start_tracking` inserted every live order into a map without yielding.
+- **Fix.** The scan yields under every rules version, and from version 5 it is [logged in steps](first_credit_limit_stalls_partitions.md). No session ends, and the longest gap between acknowledgements was 0.3 s, in which the partitions confirmed the limit.
+- **Test.** The case "default credit limit" of `bounds_the_cost_of_each_entry` in `lotus-ledger`.

@@ -1,7 +1,7 @@
-# Open: `halt_all_delays_cancels`
+# `halt --all` delayed every cancel
 
-- **Found by:** the independent test of the sizes area.
-- **Symptom:** In an options venue, `halt --all` stops every partition for seconds, in which no cancel is served.
-- **Cause:** lotus-ledger/src/restrictions.rs, `continue_venue_pass`. One log command halts every instrument of the partition, and `withdraw_halted_quotes` cancels every quote inside it, so nothing else is applied until the end. `list_quoting_sessions` also visits every quoting session for every instrument, and charges no reductions.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/sizes/halt_all_delays_cancels.py`, which is expected to fail.
+- **Found by** the independent test of sizes.
+- **Symptom.** With 5 million quotes, a cancel waited 4.5 to 4.9 s.
+- **Cause.** One command halted every instrument of the partition and withdrew their quotes.
+- **Fix.** From rules version 5 a halt or resumption of the venue is a [job](../jobs.md). A request or an uncross for an instrument that it has yet to reach halts that one first, so nothing trades after the command. The instruments of a resumption start their auctions at different times.
+- **Test.** The cases "halt of the venue" and "resumption of the venue" of `bounds_the_cost_of_each_entry` in `lotus-ledger`, and `crates/lotus-ledger/src/tests/jobs.rs`.

@@ -1,7 +1,7 @@
-# Open: `mass_cancel_refuses_unrelated_orders`
+# A large mass cancel refused unrelated orders
 
-- **Found by:** the independent test of the controls area.
-- **Symptom:** During one firm's large mass cancel, other firms' marketable orders are refused in any book with a stop.
-- **Cause:** `decline_if_canceling` (crates/lotus-ledger/src/protection/cancel_jobs.rs): `may_cascade` holds if the book has any stop and any job has yet to pass the book, even if the job has no order there.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/controls/mass_cancel_refuses_unrelated_orders.py`, which is expected to fail.
+- **Found by** the independent test of the risk controls.
+- **Symptom.** During one firm's large mass cancel, other firms' marketable orders were refused in any book with a stop.
+- **Cause.** An order was declined if its book had any stop, and any job had yet to pass that book.
+- **Fix.** From rules version 5 its trades must trigger a stop, and a job must select an order in that book. A book of up to 256 orders is searched for one. A larger one is looked up in the index of the owner's orders, which is complete only from the job's first step, and counts as having one until then.
+- **Test.** `declines_an_order_near_a_stop_only_if_its_cascade_could_reach_a_selected_order` in `lotus-ledger`.

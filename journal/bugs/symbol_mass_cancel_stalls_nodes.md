@@ -1,7 +1,7 @@
-# Open: `symbol_mass_cancel_stalls_nodes`
+# An operator's mass cancel of one large instrument stalled all nodes
 
-- **Found by:** the independent test of the sizes area.
-- **Symptom:** An operator's mass cancel of one large instrument runs at once, and with many stops it makes all nodes drop their links.
-- **Cause:** lotus-ledger/src/protection/cancel_jobs.rs, `try_start_jobs`, returns false for `Scope::AllSessions`, so the sweep is one command. Within it, lotus-book/src/selection.rs, `Selection::add_book`, adds all waiting orders (stops and auction-only orders) in a single step of 3 million reductions. That holds every replica's thread for 0.2 s at the same moment: each node logs "the local node was paused", suspects its peers and resets its links.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/sizes/symbol_mass_cancel_stalls_nodes.py`, which is expected to fail.
+- **Found by** the independent test of sizes.
+- **Symptom.** With a million stops, `mass-cancel --symbol` held every replica's thread for 0.2 s, and the nodes reset their links.
+- **Cause.** A mass cancel of all firms was never a job, and its selection added all waiting orders in one step.
+- **Fix.** The selection has a cursor for the waiting orders, under every rules version. From version 5 a large one, also that of a delisting, is a [job](../jobs.md) that takes each book's first order, and so needs no selection. The other firm's slowest cancel took 10 ms.
+- **Test.** The cases "operator's cancel of …" and "delisting" of `bounds_the_cost_of_each_entry` in `lotus-ledger`.

@@ -1,0 +1,7 @@
+# A mass status request delays other firms' cancels
+
+- **Found by** the survey of the commands' costs in `crates/lotus-ledger/src/tests/command_costs.rs`.
+- **Symptom.** Its partition does nothing else while it lists the session's orders. The firm's allowance bounds how often it can do that.
+- **Cause.** The list is one command, so that it shows one moment and its last report can carry the request id.
+- **Fix.** Open. As a job it would list orders that trade between its steps, and could lose the order that was to carry the request id. Keeping them from trading would refuse other firms' orders for a status request.
+- **Test.** `known_issue_mass_status_delays_cancels` in `lotus-ledger`, which is expected to fail.
