@@ -229,6 +229,12 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns whether the ledger has paused inside the step of a job.
+    #[inline]
+    pub fn is_inside_job_step(&self) -> bool {
+        matches!(self.continuation.as_deref(), Some(Continuation::JobSteps(_)))
+    }
+
     /// Changes with every applied [`Command::ContinueCancels`].
     pub fn count_cancel_steps(&self) -> u64 {
         self.cancel_jobs.step_count

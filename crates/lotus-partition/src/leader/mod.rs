@@ -94,6 +94,7 @@ impl Leader {
     /// Proposes the commands that are due. Returns when to call it again.
     #[inline]
     pub fn poll(&mut self, state: &PartitionState, now: Time) -> Option<Time> {
+        self.cancel_pacer.record_slice(state.ledger.is_inside_job_step(), now);
         let had_gateways = self.accepts_gateways();
         let deadline = self.market.poll(state, &self.partition, now);
         if !had_gateways {
@@ -110,13 +111,13 @@ impl Leader {
         ledger: &Ledger,
         now: Time,
     ) -> Option<Time> {
-        let due_time = self.cancel_pacer.get_due_time(ledger)?;
+        let due_time = self.cancel_pacer.get_due_time(ledger.count_cancel_steps())?;
         if now < due_time {
             return Some(due_time);
         }
-        self.cancel_pacer.record_step(ledger, now);
+        self.cancel_pacer.record_proposal(ledger.count_cancel_steps(), now);
         self.propose_command(step);
-        self.cancel_pacer.get_due_time(ledger)
+        self.cancel_pacer.get_due_time(ledger.count_cancel_steps())
     }
 
     pub fn propose_command(&self, command: &Command) {
