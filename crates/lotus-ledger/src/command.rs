@@ -97,6 +97,8 @@ pub enum Command {
     Credit(crate::CreditCommand),
     /// Concerns the venue's two sites.
     Site(Box<crate::SiteCommand>),
+    /// Replaces `ContinueCancels` from rules version 5. It names the jobs that the leader has prepared.
+    ContinueJobs(Box<[crate::JobKey]>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

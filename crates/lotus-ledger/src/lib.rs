@@ -65,7 +65,9 @@ pub use itch::{ItchChannel, ItchFollower, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use phase_counts::PhaseCounts;
-pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
+pub use protection::{
+    FirmRisk, JobKey, JobOwner, ProtectionCommand, create_wildcard_index, get_wildcard_symbol,
+};
 pub use quotes::QuoteCommand;
 pub use renames::ChainState;
 pub use risk::{
@@ -305,6 +307,7 @@ impl Ledger {
             Command::Expire(index) => self.raise_retention_boundary(index),
             Command::Site(ref command) => self.apply_site_command(**command, step)?,
             Command::ContinueCancels(job_count) => self.continue_cancels(job_count),
+            Command::ContinueJobs(ref keys) => self.continue_jobs(keys.to_vec()),
             Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
             Command::Credit(ref command) => self.apply_credit_command(command, step),
             Command::CheckClaim(gateway, claim) => {

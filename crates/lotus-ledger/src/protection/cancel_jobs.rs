@@ -23,11 +23,14 @@ use std::ops::Range;
 const MAX_STEP_JOB_COUNT: usize = 32;
 const SESSIONS_PER_REDUCTION: usize = 16;
 
-/// Whose orders a job selects. The order of the variants is part of the snapshot format.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum JobOwner {
+/// Whose orders a job selects. The order of the variants is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum JobOwner {
+    /// One session's.
     Session(SessionId),
+    /// One firm's.
     Firm(FirmId),
+    /// Anybody's.
     AllFirms,
     /// A halt of the venue, which selects no order.
     Halt,
@@ -46,7 +49,7 @@ impl JobOwner {
 }
 
 /// The owner and the number. Mass cancels count from 1, and the only other job of an owner has 0.
-pub(crate) type JobKey = (JobOwner, u64);
+pub type JobKey = (JobOwner, u64);
 
 /// Before rules version 5, only `Orders` outlasts the command that starts it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -137,7 +140,7 @@ pub(crate) struct CancelJobs {
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     pub(super) replaced_sessions: std::collections::BTreeSet<SessionId>,
-    /// The applied [`Command::ContinueCancels`] since this ledger was decoded.
+    /// The applied steps since this ledger was decoded.
     #[serde(skip)]
     step_count: u64,
 }
@@ -204,7 +207,7 @@ pub(crate) enum JobProgress {
 }
 
 impl Ledger {
-    /// Returns whether a job waits for [`Command::ContinueCancels`].
+    /// Returns whether a job waits for its next step.
     #[inline(always)]
     pub fn has_cancel_jobs(&self) -> bool {
         !self.cancel_jobs.jobs.is_empty()
@@ -235,7 +238,7 @@ impl Ledger {
         matches!(self.continuation.as_deref(), Some(Continuation::JobSteps(_)))
     }
 
-    /// Changes with every applied [`Command::ContinueCancels`].
+    /// Changes with every applied [`Command::ContinueCancels`] and [`Command::ContinueJobs`].
     pub fn count_cancel_steps(&self) -> u64 {
         self.cancel_jobs.step_count
     }
@@ -263,9 +266,21 @@ impl Ledger {
             }
             true
         };
+        if self.continuation.is_some() {
+            return None;
+        }
         let jobs = self.cancel_jobs.iterate_in_turn().take(MAX_STEP_JOB_COUNT);
-        let job_count = jobs.take_while(|job| self.continuation.is_none() && is_ready(job)).count();
-        (job_count > 0).then_some(Command::ContinueCancels(job_count as u8))
+        if self.rules_version < 5 {
+            let job_count = jobs.take_while(is_ready).count();
+            return (job_count > 0).then_some(Command::ContinueCancels(job_count as u8));
+        }
+        let keys = Box::from_iter(jobs.filter(|job| is_ready(job)).map(|(&key, _)| key));
+        (!keys.is_empty()).then_some(Command::ContinueJobs(keys))
+    }
+
+    /// Iterates over the jobs, from the one whose turn is next.
+    pub fn iterate_job_keys(&self) -> impl Iterator<Item = JobKey> {
+        self.cancel_jobs.iterate_in_turn().map(|(&key, _)| key)
     }
 
     /// Starts jobs for `filter` and returns true, unless it is small enough for one command.
@@ -359,9 +374,13 @@ impl Ledger {
 
     /// Gives each of the next `job_count` jobs its share of a step.
     pub(crate) fn continue_cancels(&mut self, job_count: u8) {
+        self.continue_jobs(self.iterate_job_keys().take(job_count.into()).collect());
+    }
+
+    /// Gives each of the jobs with these distinct `keys` its share of a step, unless it is complete.
+    pub(crate) fn continue_jobs(&mut self, mut keys: Vec<JobKey>) {
         self.cancel_jobs.step_count += 1;
-        let jobs = self.cancel_jobs.iterate_in_turn().take(job_count.into());
-        let keys = Vec::from_iter(jobs.map(|(&key, _)| key));
+        keys.retain(|key| self.cancel_jobs.jobs.contains_key(key));
         if let Some(&last_key) = keys.last() {
             self.cancel_jobs.last_key = Some(last_key);
             let max_count = u64::from(self.work_limits.cancel_step_length) / keys.len() as u64;

@@ -379,6 +379,7 @@ impl Ledger {
             | Command::MassQuote(_)
             | Command::RejectUnlisted(..)
             | Command::ContinueCancels(_)
+            | Command::ContinueJobs(_)
             | Command::SetPermissions(_)
             | Command::Credit(_)
             | Command::Checkpoint(..)

@@ -8,7 +8,8 @@ mod status;
 mod sweep;
 mod trade_break;
 
-pub(super) use cancel_jobs::{CancelJobs, Job, JobKind, JobOwner, JobProgress, JobSteps};
+pub(super) use cancel_jobs::{CancelJobs, Job, JobKind, JobProgress, JobSteps};
+pub use cancel_jobs::{JobKey, JobOwner};
 pub(super) use job_conflicts::Requesters;
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;

@@ -275,6 +275,18 @@ fn finds_the_long_commands_of_rules_version_4() {
 }
 
 #[test]
+fn gives_no_step_to_a_job_that_has_started_since_the_leader_proposed_it() {
+    let replay = &mut Replay::decode_snapshot(&SNAPSHOT, 1).unwrap();
+    apply_commands(replay, [create_mass_cancel(10, Firm, None, None)]);
+    let step = plan_entries(replay).remove(0);
+
+    let entries = vec![step.clone(), vec![create_mass_cancel(20, Firm, None, None)], step];
+    let (cost, _) = measure_entries(replay, entries);
+
+    assert!(cost <= MAX_ENTRY_COST, "an entry costs {cost}");
+}
+
+#[test]
 fn captures_the_state_without_copying_each_instrument() {
     let Replay { ledger, books } = &mut Replay::decode_snapshot(&SNAPSHOT, 1).unwrap();
     let initial_count = get_reduction_count();

@@ -386,7 +386,12 @@ impl Generator {
             .extend(day.can_finish_day().then_some(Command::Market(MarketCommand::FinishDay)));
         if ledger.has_cancel_jobs() && self.draw_percent(50) {
             let job_count = self.select_value(&[1, 2, 32]);
-            self.queue_command(Command::ContinueCancels(job_count));
+            let keys = ledger.iterate_job_keys().take(job_count.into());
+            let command = match ledger.get_rules_version() {
+                ..5 => Command::ContinueCancels(job_count),
+                _ => Command::ContinueJobs(keys.filter(|_| self.draw_percent(80)).collect()),
+            };
+            self.queue_command(command);
         }
         if ledger.get_credit().needs_synchronization() && self.draw_percent(50) {
             let scopes = ledger.get_credit().iterate_accounts(None).map(|(scope, _)| scope);
