@@ -106,6 +106,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Replacing a stalled or slow leader early](eager-failover.md)
 - [Backing off after an election that did not help](needless-elections.md)
 - [A node whose links lose packets hands over](packet-loss.md)
+- [Congestion is not a fault](network-congestion.md)
 - [Planned hand-over](planned-handover.md)
 - [Changing the voters of a group](membership-changes.md)
 - [Five replicas](five-replicas.md)

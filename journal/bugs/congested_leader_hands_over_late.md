@@ -1,7 +1,10 @@
-# Open: `congested_leader_hands_over_late`
+# A leader behind a backlog keeps its partitions for seconds
 
-- **Found by:** the independent test of the overload area.
-- **Symptom:** A leader whose link to its peers is too slow for its load keeps its partitions for up to 10 s, in which they refuse orders and hold cancels.
-- **Cause:** bytes keep arriving, so the standbys neither suspect node 0 nor find it late, and only it can end its leadership. It is `Degraded` and moves its sessions, but `Handover::find_replacement` (lotus-replication/src/consensus/handover.rs) needs a standby that `is_caught_up`, and an attempt needs the standby's acknowledgement of the whole log within 20 ms plus two lags. The link's FIFO backlog of seconds, which appends, reports, refusals and the moved sessions' replays keep refilling, prevents both: after a failed attempt the leader serves again. It also stops being `Degraded` whenever its samples are older than 2.5 heartbeats (`measure_links`, lotus-transport/src/membership/speed.rs). (Which condition fails most is a guess.)
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/overload/congested_leader_hands_over_late.py`, which is expected to fail.
+Status: fixed
+
+- **Found by** the independent test of the overload area.
+- **Symptom.** A leader whose link to its peers is too slow for its load keeps its partitions for up to 10 s, in which they refuse orders and hold cancels.
+- **Cause.** Bytes keep arriving, so the standbys neither suspected the leader nor found it late. Its own hand-over needs prompt acknowledgements, which the backlog prevents.
+  It also stopped being degraded whenever its round trips took longer than 2.5 heartbeats.
+- **Fix.** The standbys [find such a leader late](../network-congestion.md#a-link-that-has-lost-its-bandwidth), and elect a successor. The script's outage fell from 5.5 to 0.4 s.
+- **Test.** `replaces_a_leader_whose_output_has_lost_most_of_its_bandwidth` in `crates/lotus-sim/src/tests/congestion.rs`.

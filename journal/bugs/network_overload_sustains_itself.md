@@ -1,7 +1,10 @@
-# Open: `network_overload_sustains_itself`
+# A network overload keeps the gateways logging out their sessions
 
-- **Found by:** the independent test of the overload area.
-- **Symptom:** After 3 s of network overload, gateways keep logging out all their sessions in turn, and a load that fitted before is no longer served.
-- **Cause:** a node takes the congestion of its own link for a fault. `SpeedEstimator::handle_tick` (lotus-transport/src/membership/speed.rs) reports `Degraded` after 4 ticks with packet loss or 3 with a round trip over half of the deadline. That is sooner than the gateway's credit limits anything (two deadlines), and sooner than the other nodes' median round trip leaves `Fast`. `Mover::handle_wakeup` (lotus-gateway/src/moves.rs) then logs out every session at once with `Move`, unpaced, and the node hands over its partitions. The remaining nodes get that traffic plus thousands of TLS handshakes and replays, and degrade in turn. The emptied node is `Fast` again after 120 ms (`HOLD_TICK_COUNT`), so there is always a faster gateway. Each round costs a `Poller` over 10 s of handshakes.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/overload/network_overload_sustains_itself.py`, which is expected to fail.
+Status: fixed
+
+- **Found by** the independent test of the overload area, and on ten separate machines.
+- **Symptom.** After 3 s of network overload, gateways keep logging out all their sessions in turn, and a load that fitted before is no longer served.
+- **Cause.** A node took the congestion of its own links for a fault, logged out every session and handed over its partitions. The other nodes got that traffic and thousands of TLS handshakes,
+  and degraded in turn. The emptied node was fast again after 120 ms, so there was always a faster gateway.
+- **Fix.** A node [tells congestion from a fault](../network-congestion.md), and then moves nothing. That entry has the failed attempts and the costs.
+- **Test.** `moves_nothing_at_twice_the_load_that_the_network_carries` and the two tests after it, in `crates/lotus-sim/src/tests/congestion.rs`.

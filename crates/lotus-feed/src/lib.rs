@@ -68,6 +68,7 @@ impl FeedServer {
     pub fn start(parent: &Supervisor, links: Vec<FeedLink>, layout: ShardLayout) -> Rc<Self> {
         let (options, FeedFlags { signal, has_slow_job }) =
             (links[0].options.clone(), links[0].flags.clone());
+        parent.get_system().get_network().set_traffic_meter(links[0].traffic_meter.clone());
         let split_link = |FeedLink { items, reports, interests, requests, sources, .. }| {
             (ShardQueues { items, reports, interests, is_disk_hung: false }, (requests, sources))
         };

@@ -121,6 +121,7 @@ pub struct FeedLink {
     pub(crate) interests: Producer<Arc<Interests>>,
     pub(crate) requests: Producer<CaptureRequest>,
     pub(crate) sources: Consumer<(u64, Source)>,
+    pub(crate) traffic_meter: lotus_runtime::TrafficMeter,
 }
 
 struct Queues {
@@ -173,6 +174,7 @@ impl FeedPublisher {
             interests: interests.0,
             requests: requests.0,
             sources: sources.1,
+            traffic_meter: parent.get_system().get_network().get_traffic_meter(),
         };
         let queues = RefCell::new(Queues {
             reports: reports.0,

@@ -50,6 +50,7 @@ impl Fixture {
             interests: RingBuffer::new(1).0,
             requests: requests.0,
             sources: sources.1,
+            traffic_meter: Default::default(),
         };
         let mut harness = Harness::new(1);
         let node = harness.add_node();

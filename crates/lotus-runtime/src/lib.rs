@@ -120,7 +120,7 @@ pub use mailbox::{Lane, SendError};
 pub use metrics::{Counter, CounterFamily, Metrics, MetricsSnapshot};
 pub use network::{
     DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, PacketCounts,
-    Socket, SocketPort, WriteError,
+    Socket, SocketPort, TrafficMeter, WriteError,
 };
 pub use process::{Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions};
 pub use runtime::{Runtime, RuntimeOptions};

@@ -4,11 +4,13 @@
 //! off but never reordered. A blocked link holds its segments, as retransmission does. A host that
 //! loses power closes nothing: its peers get a reset only when they send to it after it is back.
 
+mod bandwidth;
 mod datagram;
 
 pub(crate) use datagram::DatagramFaults;
 
 use crate::random::Random;
+use lotus_runtime::PacketCounts;
 use slab::Slab;
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hasher;
@@ -77,6 +79,9 @@ struct Endpoint {
     /// Segments with their arrival times, which do not decrease.
     inbound: VecDeque<(u64, Segment)>,
     inbound_byte_count: usize,
+    /// When its last segment has passed the bottlenecks.
+    departure_time: u64,
+    packet_counts: PacketCounts,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -101,6 +106,7 @@ pub(crate) struct Network {
     endpoints: Slab<Endpoint>,
     listeners: BTreeSet<SocketAddr>,
     datagrams: datagram::Datagrams,
+    bottlenecks: Vec<bandwidth::Bottleneck>,
     wakeup_times: Vec<u64>,
     /// Hash of every byte sent and its time, which shows whether two runs are identical.
     digest: rustc_hash::FxHasher,
@@ -116,6 +122,7 @@ impl Network {
             endpoints: Slab::new(),
             listeners: BTreeSet::new(),
             datagrams: Default::default(),
+            bottlenecks: Vec::new(),
             wakeup_times: vec![0; host_count],
             digest: Default::default(),
         }
@@ -177,9 +184,16 @@ impl Network {
         remote_host: HostIndex,
         state: EndpointState,
     ) -> EndpointId {
-        let inbound = VecDeque::new();
-        let endpoint =
-            Endpoint { host, remote_host, remote: None, state, inbound, inbound_byte_count: 0 };
+        let endpoint = Endpoint {
+            host,
+            remote_host,
+            remote: None,
+            state,
+            inbound: VecDeque::new(),
+            inbound_byte_count: 0,
+            departure_time: 0,
+            packet_counts: PacketCounts::default(),
+        };
         let id = EndpointId(self.endpoints.insert(endpoint));
         self.hosts[host].endpoints.push(id);
         id
@@ -198,13 +212,13 @@ impl Network {
         Some((id, address))
     }
 
-    /// Sends as much of `bytes` as the window allows and returns that count. If it is less than
-    /// all, the sender is woken when the window opens.
+    /// Sends as much of `bytes` as the window and the bandwidth allow, and returns that count. If it is less than
+    /// all, the sender is woken when it can send more.
     pub fn send(&mut self, id: EndpointId, bytes: &[u8], now: u64) -> usize {
         let Some(remote) = self.endpoints[id.0].remote else { return bytes.len() };
-        let unread_count = &mut self.endpoints[remote.0].inbound_byte_count;
-        let count = bytes.len().min(self.options.window_size - *unread_count);
-        *unread_count += count;
+        let free_count = self.options.window_size - self.endpoints[remote.0].inbound_byte_count;
+        let count = self.reserve_bandwidth(id, bytes.len().min(free_count), now);
+        self.endpoints[remote.0].inbound_byte_count += count;
         self.digest.write_u64(now);
         self.digest.write(&bytes[..count]);
         let is_split = count > 1 && self.random.draw_chance(self.options.split_percent);
@@ -218,13 +232,16 @@ impl Network {
     }
 
     fn transmit_segment(&mut self, id: EndpointId, segment: Segment, now: u64) {
-        let Endpoint { host, remote_host, remote: Some(remote), .. } = self.endpoints[id.0] else {
+        let Endpoint { host, remote_host, remote: Some(remote), departure_time, .. } =
+            self.endpoints[id.0]
+        else {
             return;
         };
         let jitter = self.random.draw_uniform(0..=self.options.jitter);
         let delay = self.options.latency + jitter + self.hosts[remote_host].links[host].extra_delay;
         let endpoint = &mut self.endpoints[remote.0];
-        let time = endpoint.inbound.back().map_or(0, |(time, _)| *time).max(now + delay);
+        let previous_time = endpoint.inbound.back().map_or(0, |(time, _)| *time);
+        let time = previous_time.max(now.max(departure_time) + delay);
         endpoint.inbound.push_back((time, segment));
         if endpoint.state == EndpointState::Lost && !self.hosts[remote_host].is_powered_off {
             self.close(remote, time);

@@ -295,10 +295,11 @@ pub fn tick_election(core: &mut Core) {
     }
 }
 
-/// Returns whether the leader is suspected although its messages arrive, as in a one-way cut.
+/// Returns whether the leader is suspected or late although its messages arrive, as in a one-way cut
+/// or behind a backlog.
 fn is_leader_unreachable(core: &Core) -> bool {
     let leader = core.raft.get_leader().and_then(|leader| core.peers.find_peer(leader));
-    leader.is_some_and(|leader| !leader.view.is_reachable())
+    leader.is_some_and(|leader| !leader.view.is_reachable() || leader.view.is_late)
 }
 
 pub fn is_vote_durable(core: &Core) -> bool {

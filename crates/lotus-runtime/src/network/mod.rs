@@ -8,6 +8,7 @@ mod buffer;
 mod datagram;
 mod listener;
 mod socket;
+mod traffic_meter;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use std::rc::Rc;
 pub use datagram::{DatagramPort, DatagramSocket};
 pub use listener::{Listener, ListenerPort};
 pub use socket::{PacketCounts, Socket, SocketPort, WriteError};
+pub use traffic_meter::TrafficMeter;
 
 use crate::{Time, Waker};
 use buffer::BufferPool;
@@ -43,6 +45,7 @@ struct NetworkState {
     dirty_peer_sockets: RefCell<VecDeque<SocketPort>>,
     dirty_client_sockets: RefCell<VecDeque<SocketPort>>,
     buffers: BufferPool,
+    traffic_meter: RefCell<TrafficMeter>,
     last_id: Cell<u64>,
     poll_time: Cell<Option<Time>>,
     /// Set when the runtime is dropped, after which nothing drains the queues.
@@ -69,6 +72,16 @@ impl Network {
         let (socket, port) = Socket::create_pair(self, address, waker);
         self.push_command(NetworkCommand::Connect(port));
         socket
+    }
+
+    /// Returns the meter of the bytes that the connections have received and sent.
+    pub fn get_traffic_meter(&self) -> TrafficMeter {
+        self.0.traffic_meter.borrow().clone()
+    }
+
+    /// Makes the connections count their bytes in `meter`, which belongs to another runtime.
+    pub fn set_traffic_meter(&self, meter: TrafficMeter) {
+        self.0.traffic_meter.replace(meter);
     }
 
     /// For drivers: returns the oldest command.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use super::buffer::Buffer;
+use super::traffic_meter::Direction;
 use super::{Network, NetworkCommand};
 use crate::{Time, Waker};
 
@@ -378,6 +379,7 @@ impl SocketPort {
         let mut input = state.input.borrow_mut();
         let buffer = input.get_or_insert_with(|| state.network.0.buffers.acquire());
         buffer.append_input(bytes, earliest_arrival_time);
+        state.network.0.traffic_meter.borrow_mut().record_traffic(Direction::Input, bytes.len());
         state.last_arrival_time.set(earliest_arrival_time);
         state.wake();
     }
@@ -403,6 +405,9 @@ impl SocketPort {
             if !is_segment_sent || self.get_output_length() == 0 {
                 break;
             }
+        }
+        if self.0.status.get() != Status::Closed {
+            self.0.network.0.traffic_meter.borrow_mut().record_traffic(Direction::Output, count);
         }
         if self.get_output_length() == 0 && self.0.is_awaiting_drain.take() {
             self.0.wake();

@@ -92,6 +92,7 @@ impl Sockets {
         let send_output = |network: &mut Network, (endpoint, port): &(EndpointId, SocketPort)| {
             if port.get_output_length() > 0 {
                 port.drain_output(|bytes| network.send(*endpoint, bytes, now));
+                port.add_packet_counts(network.take_packet_counts(*endpoint));
             }
         };
         while let Some(command) = system.get_network().pop_command() {

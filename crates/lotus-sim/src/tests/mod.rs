@@ -2,6 +2,7 @@
 
 mod administration;
 mod allowances;
+mod congestion;
 mod control_log;
 mod credit;
 mod data_loss;

@@ -109,6 +109,7 @@ impl Peers {
         // A round trip that spans a pause or a cut would only delay the next detection.
         let is_sample_valid =
             !self.is_suspected(node) && !self.is_late(node) && self.has_listened_to(node);
+        let is_monitored = self.state.view.borrow().monitored_peers.contains(node);
         let mut peer = self.get_peer(node).borrow_mut();
         let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
         let send_time = peer.clock.convert_time(Time(heartbeat.send_time), self.get_time());
@@ -123,6 +124,15 @@ impl Peers {
             }
             if let Some(round_trip) = round_trip.filter(|_| is_sample_valid) {
                 link.round_trip.record_sample(round_trip);
+                link.sample_time = self.get_time();
+            }
+            // Behind a backlog the echoes are rare. The next one will have taken at least this long.
+            let echo_delay = (self.get_time() - link.echo_time)
+                .saturating_sub(self.state.detector.heartbeat_interval * 2);
+            if round_trip.is_some() {
+                link.echo_time = self.get_time();
+            } else if is_sample_valid && is_monitored && !echo_delay.is_zero() {
+                link.round_trip.latest_sample = link.round_trip.latest_sample.max(echo_delay);
                 link.sample_time = self.get_time();
             }
         }
@@ -207,7 +217,7 @@ impl MembershipProcess {
             next_tick_time: peers.get_next_tick(),
             next_check_time: Time::MAX,
             timer_lags: Default::default(),
-            speed: SpeedEstimator::default(),
+            speed: SpeedEstimator::new(peers.state.detector),
             peers,
         }
     }
@@ -216,6 +226,7 @@ impl MembershipProcess {
         let peers = &self.peers;
         for node in peers.iterate_remote_nodes() {
             peers.count_silent_tick(node);
+            peers.measure_backlog(node);
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
             peers.send_due_keepalive(node);

@@ -97,7 +97,7 @@ impl Peers {
         }
     }
 
-    /// Returns whether `node` has stopped answering on a busy link. A change wakes the subscribers
+    /// Returns whether `node` has stopped answering on a busy link, or its frames arrive far too late. A change wakes the subscribers
     /// of [`subscribe_leaders`](Self::subscribe_leaders).
     pub fn is_late(&self, node: NodeId) -> bool {
         self.state.view.borrow().late_peers.contains(node)
@@ -120,11 +120,23 @@ impl Peers {
         nodes.any(|node| self.read_link(node, |link| link.activity.is_busy()) == Some(true))
     }
 
-    /// Checks each busy link to a voter, and returns the time of the next check.
+    /// Checks each link to a voter, and returns the time of the next check.
     pub(super) fn check_lateness(&self) -> Time {
+        let (stalled_peers, next_time) = self.find_stalled_peers();
+        let nodes = self.state.view.borrow().monitored_peers.iter();
+        let late_peers = stalled_peers | nodes.filter(|&node| self.is_backlogged(node)).collect();
+        if std::mem::replace(&mut self.state.view.borrow_mut().late_peers, late_peers) != late_peers
+        {
+            self.wake_leader_subscribers();
+        }
+        next_time
+    }
+
+    /// Returns the voters that have been silent for too long on a busy link, and the time of the next check.
+    fn find_stalled_peers(&self) -> (NodeSet, Time) {
         let (options, now) = (&self.state.detector, self.get_time());
         if options.get_leader_timeout() >= options.failure_timeout {
-            return Time::MAX;
+            return (NodeSet::default(), Time::MAX);
         }
         let interval = options.order_deadline / CHECK_COUNT;
         let (mut late_peers, mut next_time) = (NodeSet::default(), Time::MAX);
@@ -166,10 +178,6 @@ impl Peers {
             }
         }
         self.state.view.borrow_mut().lateness_backoff = backoff;
-        if std::mem::replace(&mut self.state.view.borrow_mut().late_peers, late_peers) != late_peers
-        {
-            self.wake_leader_subscribers();
-        }
-        next_time
+        (late_peers, next_time)
     }
 }

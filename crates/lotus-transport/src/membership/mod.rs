@@ -5,18 +5,22 @@
 //! hint for fast failover: no safety property may depend on it.
 
 mod activity;
+mod backlog;
 mod clock;
 mod detector;
+mod diagnosis;
 mod heartbeat;
 mod lateness;
 mod loss;
 mod probes;
 mod speed;
 mod status;
+mod traffic;
 mod view;
 mod wall_time;
 
 pub(crate) use activity::LinkActivity;
+pub(crate) use backlog::LinkBacklog;
 pub(crate) use clock::RemoteClock;
 pub use clock::WallTimeEstimate;
 pub use detector::DetectorOptions;

@@ -4,20 +4,20 @@
 //! result in its heartbeats. Both ends of a link measure the same round trip, so a node with only one
 //! such link also counts its other links, and needs at least one of them. Leaderships and sessions
 //! leave a degraded node only for a fast one, so a network that is slow everywhere moves nothing. A
-//! fast node has a margin of a factor of two, so jitter near the limit moves nothing either.
+//! fast node has a margin of a factor of two, so jitter near the limit moves nothing either. A node
+//! whose [load explains](super::diagnosis) its slow links is neither fast nor degraded.
 
+use super::diagnosis::{Diagnoser, Diagnosis, Symptoms};
 use crate::mirror::Request;
-use crate::{NodeId, NodeState, Peers};
+use crate::{DetectorOptions, NodeId, NodeState, Peers};
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
 
-/// Round trips that the node's own load does not explain degrade it after this many ticks and samples.
+/// Round trips that the node's own load does not explain impair it after this many ticks and samples.
 const DELAYED_TICK_COUNT: u32 = 2;
 const DELAYED_SAMPLE_COUNT: u32 = 6;
-/// Round trips above the order deadline degrade it after this many ticks, whatever their cause.
+/// Round trips above the order deadline impair it after this many ticks, whatever their cause.
 const OVERLOADED_TICK_COUNT: u32 = 34;
-/// A degraded node stays so for this many ticks after the cause has ended.
-const HOLD_TICK_COUNT: u32 = 8;
 /// The estimate of the median round trip moves by this fraction of itself per tick.
 const MEDIAN_STEP_DIVISOR: u32 = 16;
 /// The operator is told after this many ticks without a margin.
@@ -31,7 +31,8 @@ pub enum LinkSpeed {
     /// At least one link takes less than half of it, and usually less than a quarter.
     #[default]
     Fast,
-    /// The links usually take longer than that quarter. They are below the half, or no peer is fast.
+    /// The links usually take longer than that quarter but less than the half, or they are
+    /// congested, or no peer is fast.
     /// The node keeps its share of the work, but takes none from a degraded node.
     Marginal,
     /// Every link has just taken longer than the half.
@@ -60,17 +61,26 @@ impl fmt::Display for DeadlineWarning {
 }
 
 /// Counts the consecutive slow ticks.
-#[derive(Default)]
 pub(super) struct SpeedEstimator {
+    diagnoser: Diagnoser,
     delayed_count: u32,
     overloaded_count: u32,
-    hold_count: u32,
     median_round_trip: Duration,
     /// Rises with each tick without a margin and falls with each other one.
     warning_count: u32,
 }
 
 impl SpeedEstimator {
+    pub fn new(options: DetectorOptions) -> Self {
+        Self {
+            diagnoser: Diagnoser::new(options),
+            delayed_count: 0,
+            overloaded_count: 0,
+            median_round_trip: Duration::ZERO,
+            warning_count: 0,
+        }
+    }
+
     /// `timer_lag` is how late the node's timers have recently fired, which measures its own load.
     pub fn handle_tick(&mut self, peers: &Peers, timer_lag: Duration) {
         let deadline = peers.state.detector.order_deadline;
@@ -79,26 +89,37 @@ impl SpeedEstimator {
             |count: u32, limit| if round_trip > limit { count.saturating_add(1) } else { 0 };
         self.delayed_count = count_tick(self.delayed_count, deadline / 2 + timer_lag * 3);
         self.overloaded_count = count_tick(self.overloaded_count, deadline);
-        let is_degraded = peers.measure_packet_loss()
+        let is_impaired = peers.measure_packet_loss()
             || peers.is_local_node_erratic()
             || self.overloaded_count >= OVERLOADED_TICK_COUNT
             || (self.delayed_count >= DELAYED_TICK_COUNT
                 && self.delayed_count.saturating_mul(link_count) >= DELAYED_SAMPLE_COUNT);
-        self.hold_count =
-            if is_degraded { HOLD_TICK_COUNT } else { self.hold_count.saturating_sub(1) };
         if link_count > 0 {
             self.update_median(round_trip, deadline);
         }
         let has_margin = self.median_round_trip <= deadline / 4;
         self.update_warning(peers, has_margin);
-        let speed = match self.hold_count {
+        let symptoms = Symptoms {
+            total_lengths: peers.state.system.get_network().get_traffic_meter().get_total_lengths(),
+            round_trip,
+            delayed_count: self.delayed_count,
+            has_margin,
+            is_impaired,
+            has_only_slow_neighbors: peers.iterate_neighbor_speeds().min() > Some(LinkSpeed::Fast),
+            has_marginal_neighbor: peers
+                .iterate_neighbor_speeds()
+                .any(|it| it == LinkSpeed::Marginal),
+        };
+        let diagnosis = self.diagnoser.handle_tick(peers.get_time(), &symptoms);
+        peers.set_diagnosis(diagnosis);
+        let speed = match diagnosis {
             _ if !has_margin && !peers.iterate_remote_nodes().any(|node| peers.is_fast(node)) => {
                 LinkSpeed::Marginal
             }
-            1.. => LinkSpeed::Degraded,
-            0 if round_trip > deadline / 2 => LinkSpeed::Slow,
-            0 if has_margin => LinkSpeed::Fast,
-            0 => LinkSpeed::Marginal,
+            Diagnosis::ProbableFault | Diagnosis::ConfirmedFault => LinkSpeed::Degraded,
+            Diagnosis::Healthy if round_trip > deadline / 2 => LinkSpeed::Slow,
+            Diagnosis::Healthy if has_margin && !is_impaired => LinkSpeed::Fast,
+            Diagnosis::Healthy | Diagnosis::Congestion => LinkSpeed::Marginal,
         };
         if peers.set_link_speed(peers.get_local_node(), speed) {
             peers.iterate_remote_nodes().for_each(|node| peers.send_heartbeat(node));
@@ -143,7 +164,7 @@ impl Peers {
         self.state.mirror.as_ref().inspect(|mirror| mirror.send_request(Request::DeclareGateway));
     }
 
-    /// Returns whether the local node is degraded while another gateway is fast.
+    /// Returns whether the local node is degraded by a confirmed fault, while another gateway is fast.
     pub fn has_faster_gateway(&self) -> bool {
         let is_faster = |node| {
             self.get_peer(node).borrow().is_gateway
@@ -151,11 +172,19 @@ impl Peers {
                 && self.get_placement().get_node_state(node) == NodeState::Active
         };
         self.get_link_speed(self.get_local_node()) == LinkSpeed::Degraded
+            && self.state.view.borrow().diagnosis == Diagnosis::ConfirmedFault
             && self.iterate_remote_nodes().any(is_faster)
     }
 
     fn is_fast(&self, node: NodeId) -> bool {
         self.get_link_speed(node) == LinkSpeed::Fast && !self.is_suspected(node)
+    }
+
+    fn set_diagnosis(&self, diagnosis: Diagnosis) {
+        if std::mem::replace(&mut self.state.view.borrow_mut().diagnosis, diagnosis) != diagnosis {
+            tracing::info!(?diagnosis, "the state of the node's links has changed");
+            self.wake_leader_subscribers();
+        }
     }
 
     /// Returns whether the speed has changed.
@@ -168,19 +197,27 @@ impl Peers {
         has_changed
     }
 
+    /// Iterates over the *neighbors*, which are the monitored matching nodes of other zones.
+    fn iterate_neighbors(&self) -> impl Iterator<Item = NodeId> {
+        let (placement, nodes) = (self.get_placement(), self.state.view.borrow().monitored_peers);
+        let zone = placement.get_node(self.get_local_node()).zone;
+        nodes.iter().filter(move |&node| {
+            placement.get_node(node).is_matching && placement.get_node(node).zone != zone
+        })
+    }
+
+    /// Iterates over the speeds of the unsuspected neighbors.
+    fn iterate_neighbor_speeds(&self) -> impl Iterator<Item = LinkSpeed> {
+        let nodes = self.iterate_neighbors().filter(|&node| !self.is_suspected(node));
+        nodes.map(|node| self.get_link_speed(node))
+    }
+
     /// Returns the shortest recent round trip and the number of links that have one, if two do.
     fn find_best_round_trip(&self) -> Option<(Duration, u32)> {
-        let placement = self.get_placement();
-        let zone = placement.get_node(self.get_local_node()).zone;
-        let is_matching_elsewhere = |node: &NodeId| {
-            placement.get_node(*node).is_matching && placement.get_node(*node).zone != zone
+        let (best, link_count) = match self.measure_links(self.iterate_neighbors()) {
+            (_, 1) => self.measure_links(self.iterate_remote_nodes()),
+            measurement => measurement,
         };
-        let monitored_peers = self.state.view.borrow().monitored_peers;
-        let (best, link_count) =
-            match self.measure_links(monitored_peers.iter().filter(is_matching_elsewhere)) {
-                (_, 1) => self.measure_links(self.iterate_remote_nodes()),
-                measurement => measurement,
-            };
         (link_count >= 2).then_some((best, link_count))
     }
 

@@ -1,6 +1,7 @@
 //! What the local node believes: which peers have failed and who leads each group.
 
 use super::detector::PauseDetector;
+use super::diagnosis::Diagnosis;
 use super::probes::find_monitored_peers;
 use super::speed::DeadlineWarning;
 use crate::handshake::HandshakeError;
@@ -19,6 +20,7 @@ pub(crate) struct View {
     /// The nodes whose links are never idle.
     pub(super) monitored_peers: NodeSet,
     pub(super) late_peers: NodeSet,
+    pub(super) diagnosis: Diagnosis,
     pub lateness_backoff: super::LatenessBackoff,
     pub(super) deadline_warning: Option<DeadlineWarning>,
     pub(super) pause: PauseDetector,
@@ -45,6 +47,7 @@ impl View {
             last_refusal: None,
             monitored_peers: NodeSet::default(),
             late_peers: NodeSet::default(),
+            diagnosis: Diagnosis::Healthy,
             lateness_backoff: Default::default(),
             deadline_warning: None,
             pause: PauseDetector::new(options, now),
@@ -66,6 +69,7 @@ impl View {
 #[derive(Clone, Copy)]
 pub(crate) struct NodeView {
     late_peers: NodeSet,
+    diagnosis: Diagnosis,
     absent_nodes: NodeSet,
     last_pause: Option<(Time, Time)>,
     start_time: Time,
@@ -79,6 +83,7 @@ impl Peers {
         let view = self.state.view.borrow();
         let View {
             late_peers,
+            diagnosis,
             absent_nodes,
             start_time,
             min_wall_offset,
@@ -89,6 +94,7 @@ impl Peers {
         let last_pause = view.pause.last_pause;
         NodeView {
             late_peers,
+            diagnosis,
             absent_nodes,
             last_pause,
             start_time,
@@ -102,7 +108,7 @@ impl Peers {
     pub(crate) fn adopt_node_view(&self, source: &NodeView) -> bool {
         let view = &mut *self.state.view.borrow_mut();
         (view.late_peers, view.absent_nodes) = (source.late_peers, source.absent_nodes);
-        view.start_time = source.start_time;
+        (view.start_time, view.diagnosis) = (source.start_time, source.diagnosis);
         view.min_wall_offset = view.min_wall_offset.max(source.min_wall_offset);
         view.absence_end_time = view.absence_end_time.max(source.absence_end_time);
         let pauses = view.pause.last_pause.into_iter().chain(source.last_pause);

@@ -10,7 +10,7 @@ use crate::{
 };
 use lotus_runtime::{
     ChannelReceiver, ChannelSender, Class, Context, ExitReason, Outbox, Outcome, Process,
-    ProcessOptions, Restart, Supervisor, Time, Waker,
+    ProcessOptions, Restart, Supervisor, Time, TrafficMeter, Waker,
 };
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ pub struct PeersLink {
     pub(super) node: NodeId,
     pub(super) detector: DetectorOptions,
     pub(super) view: ViewUpdate,
+    pub(super) traffic_meter: TrafficMeter,
     pub(super) requests: ChannelSender<FrameBatch<Request>>,
     pub(super) deliveries: ChannelReceiver<FrameBatch<Delivery>>,
 }
@@ -31,8 +32,9 @@ impl PeersLink {
     /// The result answers every query of the source's [`Peers`], except those about recoveries,
     /// addresses and the status. The placement, the absent nodes and the stop are set at the source.
     pub fn start(self, supervisor: &Supervisor) -> Peers {
-        let Self { node, detector, view, requests, deliveries } = self;
+        let Self { node, detector, view, traffic_meter, requests, deliveries } = self;
         let system = supervisor.get_system();
+        system.get_network().set_traffic_meter(traffic_meter);
         let address =
             system.create_address("peer-mirror", ProcessOptions::with_class(Class::Control));
         let mirror = Mirror {

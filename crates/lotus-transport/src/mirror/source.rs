@@ -181,6 +181,7 @@ impl Peers {
             node: self.get_local_node(),
             detector: self.state.detector,
             view,
+            traffic_meter: system.get_network().get_traffic_meter(),
             requests,
             deliveries,
         }

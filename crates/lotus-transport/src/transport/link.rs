@@ -5,7 +5,7 @@ use super::bulk::Keepalive;
 use super::connection::{HANDSHAKE_TIMEOUT, read_frames};
 use super::handshake::{DialRequest, HandshakeError, Purpose};
 use super::wire::{FrameKind, Heartbeat, MAX_FRAME_LENGTH, WireError};
-use crate::membership::{LinkActivity, LinkLoss, RoundTrip, Silence};
+use crate::membership::{LinkActivity, LinkBacklog, LinkLoss, RoundTrip, Silence};
 use crate::{LinkDown, LinkId, NodeId, Peers, Service};
 use lotus_runtime::{Socket, Time, WriteError};
 use std::ops::ControlFlow;
@@ -77,10 +77,13 @@ pub(crate) struct Link {
     pub request: DialRequest,
     pub socket: Rc<Socket>,
     pub round_trip: RoundTrip,
-    /// When a heartbeat last completed a round trip.
+    /// When `round_trip` last got a sample.
     pub sample_time: Time,
+    /// When a heartbeat last completed a round trip.
+    pub echo_time: Time,
     pub silence: Silence,
     pub loss: LinkLoss,
+    pub backlog: LinkBacklog,
     /// Whether the peer's latest heartbeat says that it does not hear the local node.
     pub is_local_node_silent: bool,
     /// When a service last wrote to `socket`.
@@ -101,8 +104,10 @@ impl Link {
     /// Returns when bytes last arrived, including those that the link process has yet to read.
     pub fn observe_last_input(&mut self, now: Time) -> Time {
         let input_length = self.socket.get_input_length();
-        if input_length > std::mem::replace(&mut self.known_input_length, input_length) {
+        let known_length = std::mem::replace(&mut self.known_input_length, input_length);
+        if input_length > known_length {
             self.last_input = now;
+            self.backlog.record_input(input_length - known_length);
         }
         self.last_input
     }
@@ -146,8 +151,10 @@ impl Peers {
             socket: Rc::new(connection.socket),
             round_trip: RoundTrip::new(attempt.best_round_trip),
             sample_time: Time::ZERO,
+            echo_time: self.get_time(),
             silence: Silence::default(),
             loss: LinkLoss::default(),
+            backlog: LinkBacklog::default(),
             is_local_node_silent: false,
             last_send: Time::ZERO,
             is_heartbeat_deferred: false,

@@ -1,0 +1,154 @@
+//! Decides whether load or a fault impairs the node's links, without I/O
+//! (`journal/network-congestion.md`).
+//!
+//! Both delay and lose packets. But moving work away from a congested node congests the next one, and
+//! the sessions' logins add to that. The cause is load if the neighbors' links are impaired too, or if
+//! the traffic is heavy and has risen, has built its queue gradually, or has congested a neighbor. A
+//! fault starts at once, at the traffic of before.
+//!
+//! Heavy traffic leaves a doubt, and so does a congestion that lasts at one node alone. The node then
+//! gives up only its leaderships, which is cheap. Its sessions follow if less traffic does not help.
+
+use super::traffic::TrafficHistory;
+use crate::DetectorOptions;
+use lotus_runtime::Time;
+use std::time::Duration;
+
+/// A fault counts for this many ticks after its last symptom.
+const HOLD_TICK_COUNT: u32 = 8;
+/// A congestion counts for this long after its last symptom, so that its queues can drain.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+/// One that impairs this node alone for this long, without a break, is probably a fault.
+const MAX_ISOLATED_CONGESTION: Duration = Duration::from_secs(2);
+/// The neighbors explain an impairment after this many ticks.
+const SHARED_TICK_COUNT: u32 = 4;
+/// A queue is gradual if this many of the 16 ticks before the delayed ones had a short one.
+const GRADUAL_TICK_COUNT: u32 = 3;
+/// A hand-over, and the draining of the queue, take this many ticks and order deadlines.
+const PROBATION_TICK_COUNT: u32 = 3;
+const PROBATION_DEADLINE_COUNT: u32 = 4;
+
+/// What the node observes at one tick.
+pub(super) struct Symptoms {
+    /// The bytes that it has received and sent so far.
+    pub total_lengths: [u64; 2],
+    /// That of its best link.
+    pub round_trip: Duration,
+    /// The consecutive ticks at which that was too long.
+    pub delayed_count: u32,
+    /// Whether the usual round trip is short.
+    pub has_margin: bool,
+    /// Whether the delay has lasted, or the node stalls again and again, or its links lose packets.
+    pub is_impaired: bool,
+    pub has_only_slow_neighbors: bool,
+    pub has_marginal_neighbor: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Diagnosis {
+    Healthy,
+    Congestion,
+    ProbableFault,
+    ConfirmedFault,
+}
+
+pub(super) struct Diagnoser {
+    options: DetectorOptions,
+    traffic: TrafficHistory,
+    diagnosis: Diagnosis,
+    /// A bit for each tick, from the latest on: whether the round trip showed a short queue.
+    queue_ticks: u32,
+    /// The consecutive impaired ticks with and without a neighbor that is fast.
+    isolated_count: u32,
+    shared_count: u32,
+    hold_count: u32,
+    /// The ticks of `isolated_count` since a fault became probable, and the traffic at that time.
+    probation_count: u32,
+    probation_rate: u64,
+    congestion_end_time: Time,
+}
+
+impl Diagnoser {
+    pub fn new(options: DetectorOptions) -> Self {
+        Self {
+            options,
+            traffic: TrafficHistory::new(options.order_deadline),
+            diagnosis: Diagnosis::Healthy,
+            queue_ticks: 0,
+            isolated_count: 0,
+            probation_count: 0,
+            probation_rate: 0,
+            shared_count: 0,
+            hold_count: 0,
+            congestion_end_time: Time::ZERO,
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Time, symptoms: &Symptoms) -> Diagnosis {
+        let DetectorOptions { heartbeat_interval, order_deadline, .. } = self.options;
+        let &Symptoms { round_trip, is_impaired, has_only_slow_neighbors, .. } = symptoms;
+        let was_congested = self.diagnosis == Diagnosis::Congestion;
+        let has_queue = is_impaired || !symptoms.has_margin || round_trip > order_deadline / 2;
+        self.traffic.record_tick(now, symptoms.total_lengths, has_queue || was_congested);
+        self.queue_ticks = self.queue_ticks << 1 | u32::from(round_trip > order_deadline / 4);
+        let count_tick = |count: u32, is_counted| count.saturating_add(1) * u32::from(is_counted);
+        let is_isolated = is_impaired && !has_only_slow_neighbors;
+        self.shared_count = count_tick(self.shared_count, is_impaired && !is_isolated);
+        self.isolated_count = count_tick(self.isolated_count, is_isolated);
+        self.probation_count = count_tick(self.probation_count, is_isolated);
+
+        // The gateways' credits keep the queues of a lasting overload too short to impair the links.
+        // Traffic that rises after a fault does not explain it.
+        let needs_cause =
+            if was_congested { has_queue } else { is_impaired && self.hold_count == 0 };
+        if self.shared_count >= SHARED_TICK_COUNT {
+            self.traffic.forget_proven_rate();
+            self.congestion_end_time = now + DRAIN_TIME;
+        } else if heartbeat_interval * self.isolated_count > MAX_ISOLATED_CONGESTION {
+            self.congestion_end_time = now;
+        } else if needs_cause && self.is_explained_by_load(symptoms) {
+            self.congestion_end_time = now + DRAIN_TIME;
+        }
+        if now < self.congestion_end_time {
+            (self.hold_count, self.diagnosis) = (0, Diagnosis::Congestion);
+        } else {
+            self.hold_count =
+                if is_isolated { HOLD_TICK_COUNT } else { self.hold_count.saturating_sub(1) };
+            self.diagnosis = self.diagnose_fault();
+        }
+        self.diagnosis
+    }
+
+    fn diagnose_fault(&mut self) -> Diagnosis {
+        match self.diagnosis {
+            _ if self.hold_count == 0 => Diagnosis::Healthy,
+            Diagnosis::Healthy | Diagnosis::Congestion if self.traffic.is_heavy() => {
+                (self.probation_count, self.probation_rate) = (0, self.traffic.compute_peak_rate());
+                Diagnosis::ProbableFault
+            }
+            Diagnosis::ProbableFault if !self.has_failed_probation() => Diagnosis::ProbableFault,
+            _ => Diagnosis::ConfirmedFault,
+        }
+    }
+
+    /// Returns whether the links have stayed impaired at a traffic that cannot saturate them.
+    fn has_failed_probation(&self) -> bool {
+        let DetectorOptions { heartbeat_interval, order_deadline, .. } = self.options;
+        let tick_count = self.probation_count.saturating_sub(PROBATION_TICK_COUNT);
+        heartbeat_interval * tick_count > order_deadline * PROBATION_DEADLINE_COUNT
+            && (!self.traffic.has_risen(Duration::MAX)
+                || self.traffic.has_fallen(self.probation_rate))
+    }
+
+    fn is_explained_by_load(&self, symptoms: &Symptoms) -> bool {
+        let &Symptoms { delayed_count, has_marginal_neighbor, .. } = symptoms;
+        // Two congested neighbors must not prolong each other's congestion.
+        let is_joining = has_marginal_neighbor && self.diagnosis == Diagnosis::Healthy;
+        let earlier_ticks = self.queue_ticks.unbounded_shr(delayed_count) as u16;
+        let is_gradual = delayed_count > 0 && earlier_ticks.count_ones() >= GRADUAL_TICK_COUNT;
+        self.traffic.is_heavy()
+            && (is_joining
+                || is_gradual
+                || self.traffic.has_risen(self.options.heartbeat_interval * delayed_count))
+    }
+}

@@ -1,0 +1,58 @@
+# Congestion is not a fault
+
+## Problem
+
+A node judged its links by delay and loss alone, and a saturated link has both. So an overload [logged out every session](bugs/network_overload_sustains_itself.md),
+and the logins kept the network saturated. A leader whose link had really lost its bandwidth [could not hand over](bugs/congested_leader_hands_over_late.md).
+Neither could show in the simulator, whose links had no bandwidth. They now have bottlenecks, with a queue of 20 ms that loses packets when it is full.
+
+## Telling load from a fault
+
+| Option | Assessment |
+|---|---|
+| The bytes in flight, or the socket's backlog | Not built. They are the rate times the delay in both cases |
+| Ignore the symptoms while a credit is limited | Not built. A delay limits the credits too, and the symptoms precede the limit |
+| Compare the nodes' rates in the heartbeats | Not built. It needs a new format, and at the capacity a fast node carries almost as much as a saturated one |
+| Move the sessions slowly | Not built. It delays the answer to every real fault, and a lasting overload still moves them all |
+| **The node's own traffic has risen by a quarter** | Chosen. With the rule for neighbors it passes a sudden overload: the first table |
+
+Each further rule closed a case that the simulator or three real nodes showed:
+
+| Case | Result without the rule | Rule |
+|---|---|---|
+| The credits interrupt the symptoms, so the verdict comes 300 ms after the rise | Six nodes: a third of the sessions moved | The earlier rate is the one before the first queue |
+| Members' requests saturate a node's input, and its output falls | The rise was missed | Either direction counts, on all sockets of all threads |
+| The load creeps up by 10% in each half second | Six nodes accepted 300 to 2,900 of 12,000 orders/s | A queue that builds gradually is load. A fault's delay is a step |
+| The load doubles from 92% of the capacity, so no rate can rise by a quarter | One hand-over, after which 78% of the earlier load was served | A congested neighbor explains the symptoms |
+| One leader is saturated from 90% of its capacity | Its sessions moved | Under heavy traffic the leaderships leave first, as an experiment. The sessions follow only if the symptoms stay |
+| A fault begins together with a rise | It was never detected | After 2 s in which one node alone is impaired, the same experiment starts |
+| The simulator's faults begin 100 ms after its flow of 650 kB/s | They counted as load | Traffic below 1 MiB/s explains nothing. 512 KiB/s was too low |
+
+**Wrong guess:** that the neighbors' speeds alone would do. They are medians, and they travel behind the congestion.
+
+## Results
+
+Three nodes on links of 40 Mbit/s, with 600 sessions and `order_deadline=100ms`. The load is 8,000 orders/s and as many cancels, and five times that for 5 s. One run each.
+
+| | Before | Now |
+|---|---|---|
+| Orders accepted per second of the overload | 10,100 to 13,600 | 17,600 to 20,600 |
+| Fewest sessions logged in | 9 | 599 |
+| Changes of leader | 23 | 0 |
+| Longest cancel | 5.2 s | 0.5 s |
+
+In the simulator, twice the capacity leaves 85 to 115% of it accepted, on three to seven nodes with deadlines of 5 to 100 ms.
+
+## A link that has lost its bandwidth
+
+The standbys decide, because everything that the leader says waits behind its backlog. They find it late if its frames are old and it is degraded, or if they are much older and the link
+carries under half of what it did. Lateness was acted on only when it began, and the leader's next append undid that: three of four partitions then moved after 2 s.
+A replica now also abandons a late leader at each tick and at each vote request, as it does a suspected one. That only forgets a leader, which is always safe.
+
+The node itself had stopped being degraded, because its echoes became too rare. A heartbeat without an echo now gives a lower bound on the round trip.
+
+## Costs
+
+- Under heavy traffic, sessions leave a faulty node 75 ms later at the default deadline. Leaderships leave as soon as before.
+- A delay or loss that begins within half a second of a rise in heavy traffic, or during a congestion, is acted on after 2 s. Pauses, cuts and kills are not affected.
+- A load that creeps above one leader's bandwidth can still cause one hand-over.
