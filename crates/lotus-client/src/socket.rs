@@ -16,11 +16,22 @@ pub(crate) enum ReadStatus {
     Closed,
 }
 
+#[derive(Debug)]
+pub(crate) enum Encryption {
+    None,
+    Tls(TlsSession),
+    /// Another thread has the session. Nothing is read or written until [`BufferedSocket::resume`].
+    Suspended,
+}
+
+/// The most input of one handshake step on another thread.
+const HANDSHAKE_READ_LENGTH: usize = 16 << 10;
+
 /// Both buffers are empty and unallocated unless a message is split or the kernel's buffer is full.
 #[derive(Debug)]
 pub(crate) struct BufferedSocket {
     pub stream: TcpStream,
-    session: Option<TlsSession>,
+    encryption: Encryption,
     /// The start of an incomplete message.
     input: Vec<u8>,
     output: Vec<u8>,
@@ -33,7 +44,7 @@ impl BufferedSocket {
     /// Starts connecting. `connection_number` selects the source address of loopback connections.
     pub fn connect(
         address: SocketAddr,
-        session: Option<TlsSession>,
+        encryption: Encryption,
         connection_number: u64,
     ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -52,7 +63,7 @@ impl BufferedSocket {
         }
         Ok(Self {
             stream: TcpStream::from_std(socket.into()),
-            session,
+            encryption,
             input: Vec::new(),
             output: Vec::new(),
             written_length: 0,
@@ -61,14 +72,39 @@ impl BufferedSocket {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.session.as_ref().is_some_and(TlsSession::is_handshaking)
+        matches!(&self.encryption, Encryption::Tls(session) if session.is_handshaking())
+    }
+
+    /// Returns whether the socket was created suspended, and has had no writable event yet.
+    pub fn needs_session(&self) -> bool {
+        !self.is_established && matches!(self.encryption, Encryption::Suspended)
+    }
+
+    /// Reads once if a handshake is unfinished. If there is input, returns it with the session, and
+    /// suspends the socket. A failure is left for [`read`](Self::read) to report.
+    pub fn suspend_handshake(&mut self, scratch: &mut [u8]) -> Option<(TlsSession, Vec<u8>)> {
+        let buffer = self.is_handshaking().then(|| &mut scratch[..HANDSHAKE_READ_LENGTH])?;
+        let (length, _) = read_available(&self.stream, buffer).ok().filter(|read| read.0 > 0)?;
+        match std::mem::replace(&mut self.encryption, Encryption::Suspended) {
+            Encryption::Tls(session) => Some((session, buffer[..length].to_vec())),
+            other => unreachable!("{other:?} is in a handshake"),
+        }
+    }
+
+    /// Continues with `session`. The next input is appended to `plaintext`.
+    pub fn resume(&mut self, session: TlsSession, plaintext: Vec<u8>) -> io::Result<()> {
+        (self.encryption, self.input) = (Encryption::Tls(session), plaintext);
+        self.handle_writable()
     }
 
     /// Writes `bytes` with one system call, and buffers what the kernel does not take.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let is_writable = self.is_established && self.output.is_empty();
-        let length =
-            if is_writable { write_available(&self.stream, &mut self.session, bytes)? } else { 0 };
+        let length = if is_writable {
+            write_available(&self.stream, &mut self.encryption, bytes)?
+        } else {
+            0
+        };
         self.output.extend_from_slice(&bytes[length..]);
         Ok(())
     }
@@ -76,8 +112,11 @@ impl BufferedSocket {
     /// Writes buffered output after a writable event.
     pub fn handle_writable(&mut self) -> io::Result<()> {
         self.is_established = true;
-        self.written_length +=
-            write_available(&self.stream, &mut self.session, &self.output[self.written_length..])?;
+        self.written_length += write_available(
+            &self.stream,
+            &mut self.encryption,
+            &self.output[self.written_length..],
+        )?;
         if self.written_length > self.output.len() / 2 {
             self.output = self.output.split_off(std::mem::take(&mut self.written_length));
         }
@@ -92,12 +131,13 @@ impl BufferedSocket {
         consume: impl FnOnce(&[u8]) -> usize,
     ) -> io::Result<ReadStatus> {
         let start = self.input.len();
-        let (end, status) = match &mut self.session {
-            None => {
+        let (end, status) = match &mut self.encryption {
+            Encryption::Suspended => return Ok(ReadStatus::Drained),
+            Encryption::None => {
                 let (length, status) = read_available(&self.stream, &mut scratch[start..])?;
                 (start + length, status)
             }
-            Some(session) => {
+            Encryption::Tls(session) => {
                 let (plaintext, ciphertext) = scratch.split_at_mut(scratch.len() / 3 * 2);
                 let (length, status) = read_available(&self.stream, ciphertext)?;
                 let (was_handshaking, mut end) = (session.is_handshaking(), start);
@@ -137,11 +177,13 @@ fn read_available(mut stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usiz
 /// Writes until `bytes` is exhausted or the socket would block, and returns the length written.
 fn write_available(
     mut stream: &TcpStream,
-    session: &mut Option<TlsSession>,
+    encryption: &mut Encryption,
     bytes: &[u8],
 ) -> io::Result<usize> {
-    if let Some(session) = session {
-        return Ok(session.write(stream, bytes)?.length);
+    match encryption {
+        Encryption::Tls(session) => return Ok(session.write(stream, bytes)?.length),
+        Encryption::Suspended => return Ok(0),
+        Encryption::None => {}
     }
     let mut length = 0;
     while length < bytes.len() {

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod connect_queue;
+mod handshakes;
 mod output;
 mod send_budget;
 mod timers;
@@ -13,6 +14,7 @@ use crate::{
     socket::{BufferedSocket, ReadStatus},
 };
 use connect_queue::{ConnectQueue, QueueKey};
+use handshakes::{HandshakeStep, HandshakeThreads};
 use lotus_tls::{TlsClient, TlsOptions};
 use lotus_types::{SendLimiter, prefetch};
 use mio::{Events, Poll, Token};
@@ -56,6 +58,8 @@ struct Slot<M> {
 struct Connection {
     socket: BufferedSocket,
     address: SocketAddr,
+    /// The value of `Poller::connection_count` that counted it.
+    number: u64,
     machine_index: usize,
     id: ConnectionId,
     /// Whether the connection is in `Poller::readable_keys`.
@@ -68,7 +72,8 @@ struct Connection {
 /// [`SubscriberState`](crate::SubscriberState)s.
 ///
 /// An iteration costs time only for the machines that have work, and writes to each connection
-/// once, however many requests were queued on it.
+/// once, however many requests were queued on it. With TLS and 128 machines or more, up to three
+/// background threads compute the handshakes, on the CPUs of the thread that has added the machines.
 #[derive(Debug)]
 pub struct Poller<M: StateMachine> {
     poll: Poll,
@@ -97,6 +102,7 @@ pub struct Poller<M: StateMachine> {
     last_error: Option<(SocketAddr, io::Error)>,
     clock: Clock,
     tls: TlsClient,
+    handshake_threads: Option<HandshakeThreads>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -146,6 +152,7 @@ impl<M: StateMachine> Poller<M> {
             last_error: None,
             clock: Clock::start()?,
             tls: TlsClient::load(tls)?,
+            handshake_threads: None,
         })
     }
 
@@ -167,6 +174,9 @@ impl<M: StateMachine> Poller<M> {
             send_limiter: SendLimiter::default(),
         };
         self.slots.push(slot);
+        if self.slots.len() == handshakes::MIN_MACHINE_COUNT && self.tls.is_enabled() {
+            self.handshake_threads = HandshakeThreads::spawn(&self.tls, self.poll.registry());
+        }
         self.mark_dirty(self.slots.len() - 1);
         self.slots.len() - 1
     }
@@ -229,16 +239,29 @@ impl<M: StateMachine> Poller<M> {
             self.connections.remove(key);
         }
         self.wait_for_sockets(timeout)?;
+        self.complete_handshake_steps();
         // Input comes before timers, so that a response that has arrived does not time out.
         let readable_keys = SmallVec::<[usize; 64]>::from_iter(self.readable_keys.drain(..));
-        // A TLS handshake takes about 0.4 ms, so only one per iteration delays the other machines.
+        // A TLS handshake takes about 0.4 ms, so without threads an iteration runs only one.
         let mut has_run_handshake = false;
         for (position, &key) in readable_keys.iter().enumerate() {
             // The system call for this connection hides the cache misses of the next one.
             if let Some(&next_key) = readable_keys.get(position + 1) {
                 self.prefetch_machine(self.connections[next_key].machine_index);
             }
-            let is_deferred = self.connections[key].socket.is_handshaking()
+            let connection = &mut self.connections[key];
+            if let Some(threads) =
+                self.handshake_threads.as_ref().filter(|_| !connection.is_closing)
+                && let Some((session, input)) =
+                    connection.socket.suspend_handshake(&mut self.scratch)
+            {
+                connection.is_readable = false;
+                threads
+                    .start_step((key, connection.number), HandshakeStep::Continue(session, input));
+                continue;
+            }
+            let is_deferred = self.handshake_threads.is_none()
+                && connection.socket.is_handshaking()
                 && std::mem::replace(&mut has_run_handshake, true);
             if is_deferred || self.read_connection(key, &mut handle_event) {
                 self.readable_keys.push(key);
@@ -327,6 +350,14 @@ impl<M: StateMachine> Poller<M> {
             let Token(key) = event.token();
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.is_closing |= event.is_read_closed() || event.is_error();
+            if let Some(threads) = &self.handshake_threads
+                && event.is_writable()
+                && !connection.is_closing
+                && connection.socket.needs_session()
+            {
+                threads
+                    .start_step((key, connection.number), HandshakeStep::Start(connection.address));
+            }
             if event.is_writable()
                 && !connection.is_closing
                 && let Err(error) = connection.socket.handle_writable()

@@ -1,11 +1,11 @@
 //! Executes the commands of the machines that have changed, and schedules their timers.
 
 use super::{Connection, Poller, Slot};
-use crate::{Command, StateMachine, socket::BufferedSocket};
-use lotus_tls::TlsClient;
+use crate::socket::{BufferedSocket, Encryption};
+use crate::{Command, StateMachine};
 use lotus_types::prefetch;
 use mio::{Interest, Poll, Token};
-use std::{io, net::SocketAddr};
+use std::io;
 
 impl<M: StateMachine> Poller<M> {
     /// Makes a flush visit the machine at `index`.
@@ -81,13 +81,14 @@ impl<M: StateMachine> Poller<M> {
             Command::Connect(id, address) => {
                 self.connection_count += 1;
                 let entry = self.connections.vacant_entry();
-                match open_socket(
-                    &self.poll,
-                    &self.tls,
-                    entry.key(),
-                    address,
-                    self.connection_count,
-                ) {
+                let number = self.connection_count;
+                let encryption = match self.handshake_threads {
+                    Some(_) if self.tls.get_scope().contains(address) => Ok(Encryption::Suspended),
+                    _ => (self.tls.start_session(address))
+                        .map(|session| session.map_or(Encryption::None, Encryption::Tls)),
+                };
+                let socket = encryption.and_then(|it| BufferedSocket::connect(address, it, number));
+                match socket.and_then(|socket| register_socket(&self.poll, socket, entry.key())) {
                     Ok(socket) => {
                         if self.tls.is_enabled() {
                             self.connect_queue.attempts.start_attempt(entry.key(), now);
@@ -96,6 +97,7 @@ impl<M: StateMachine> Poller<M> {
                         entry.insert(Connection {
                             socket,
                             address,
+                            number,
                             machine_index: index,
                             id,
                             is_readable: false,
@@ -136,15 +138,11 @@ impl<M: StateMachine> Poller<M> {
     }
 }
 
-fn open_socket(
+fn register_socket(
     poll: &Poll,
-    tls: &TlsClient,
+    mut socket: BufferedSocket,
     key: usize,
-    address: SocketAddr,
-    connection_number: u64,
 ) -> io::Result<BufferedSocket> {
-    let mut socket =
-        BufferedSocket::connect(address, tls.start_session(address)?, connection_number)?;
     let interests = Interest::READABLE | Interest::WRITABLE;
     poll.registry().register(&mut socket.stream, Token(key), interests)?;
     Ok(socket)
