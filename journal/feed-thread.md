@@ -91,3 +91,29 @@ Each native message cost a map lookup and a reference count on arrival, and two 
 copies up to 128 messages at once. The feed threads of three nodes take 190 ns per request without a subscriber, at 350,000 requests/s. The gain was not measured against the earlier code.
 
 A replica without readers could stop publishing, because a new reader can get the gap from [recorded output](recorded-history.md). That was not tried: a subscriber's failover would then wait for a background job.
+
+## 3,500 subscribers
+
+That load gives each of 16 feed threads 437 connections. A round of sends took over 4 ms, so the polling interval's limit of 1 ms never let a thread rest. The threads share eight CPUs with the readers, the heap threads and the jobs.
+A profile showed what follows. The starved readers left their input in the kernel, and half of the feed threads' time went to touching new socket pages; heartbeats came late, and the recording subscriber changed replicas 59 times.
+
+| Change | One feed thread with 436 connections and a CPU to spare | Feed p99 there |
+|---|---|---|
+| None | 0.92 of a core, 0.24 in user code | |
+| A login is checked once for each login table, and not twice for each send | 0.89, 0.20 | 12.0 ms |
+| Streams with over 16 readers take turns, at 20 µs for each reader | 0.67 | a disturbed run |
+| The heartbeat timer of a busy connection sends no messages | 0.53 | 10.2 ms |
+
+Those are single runs on a busy host. The full load ran three times on an idle one, with all three changes and different delays. Times are in ms, with the percent of steal time in parentheses where it was not 0.
+
+| Delay for each reader | Orders' p99 | Feed's p99 | Leader changes |
+|---|---|---|---|
+| The earlier code | 10.6 (1.0), 3.4, 3.0 | 385, 59, 63 | 23, 0, 0 |
+| 0 | 7.6 (1.0), 2.6, 2.4 | 221, 69, 34 | 2, 0, 0 |
+| 15 µs | 7.3 (0.7), 2.5, 2.7 | 47, 32, 46 | 0, 0, 0 |
+| 25 µs | 5.4 (0.2), 4.9 (0.1), 3.2 | 47, 35, 32 | 0, 0, 0 |
+| 40 µs | 3.8, 2.5, 3.4 | 38, 24, 32 | 2, 0, 0 |
+
+**The orders' p99 follows the steal time, and no change of it was shown.** The pace halves the feed's p99 and removes its collapses. 20 µs was chosen, because a longer delay would cost latency on a node that has a CPU for its feed.
+What stands in the way of a feed p99 of 10 ms is the CPUs: 7,000 connections, served every 9 ms, need 8 cores for the sends and about 3 for the readers, and have 8.
+A lower priority for the feed thread was rejected by reasoning: its heartbeats would stop on any busy host.

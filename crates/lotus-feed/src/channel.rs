@@ -38,6 +38,8 @@ pub(crate) struct Stream {
     batches: RefCell<VecDeque<Box<[FeedMessage]>>>,
     batched_count: Cell<usize>,
     readers: RefCell<Vec<Weak<Waker>>>,
+    /// The one of them that sends the MoldUDP64 lines.
+    line_reader: RefCell<Weak<Waker>>,
     has_changed: Cell<bool>,
     /// For a drop copy, the live position when old copies were last discarded.
     discard_position: Cell<u64>,
@@ -94,9 +96,24 @@ impl Stream {
         readers.push(Rc::downgrade(waker));
     }
 
+    /// Makes the reader with `waker` independent of the pace of the others.
+    pub fn set_line_reader(&self, waker: &Rc<Waker>) {
+        self.line_reader.replace(Rc::downgrade(waker));
+    }
+
+    /// Includes the readers that have left since the last wakeup.
+    pub fn count_readers(&self) -> usize {
+        self.readers.borrow().len()
+    }
+
+    /// Wakes the line's reader. The next change is reported again.
+    pub fn announce_change(&self) {
+        self.has_changed.set(false);
+        self.line_reader.borrow().upgrade().inspect(|waker| waker.wake());
+    }
+
     /// Returns the number of readers.
     pub fn wake_readers(&self) -> usize {
-        self.has_changed.set(false);
         let mut readers = self.readers.borrow_mut();
         readers.retain(|reader| reader.upgrade().inspect(|waker| waker.wake()).is_some());
         // Sends leave in this order, so no subscriber may always be the first.

@@ -114,6 +114,12 @@ impl Cursor {
         }
     }
 
+    /// Makes each change wake this cursor at once, however many connections read its stream.
+    pub fn bypass_pacing(self) -> Self {
+        self.stream.set_line_reader(&self.waker);
+        self
+    }
+
     /// Returns whether a current replica has yet to start publishing this encoding. With
     /// `needs_current_day`, an outdated report must be renewed too, because the day may have ended.
     pub fn is_starting(&self, needs_current_day: bool) -> bool {

@@ -10,6 +10,8 @@ mod backpressure;
 mod channel;
 mod cursor;
 mod directory;
+mod fan_out;
+mod grant;
 mod group_cursor;
 mod history;
 mod link;
@@ -30,7 +32,7 @@ pub use recent_trades::{RecentTrade, RecentTrades};
 use channel::Channel;
 use history::{HistoryProcess, HistoryService};
 use link::NodeReport;
-use lotus_access::{Acceptor, Grant, LoginTable};
+use lotus_access::{Acceptor, LoginTable};
 use lotus_partition::FeedSignal;
 use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, System, Time,
@@ -40,7 +42,7 @@ use lotus_types::{PartitionId, ShardLayout, Symbol};
 use mold::MoldServer;
 use receiver::{Inbox, Receiver, ShardQueues};
 use soup::SoupConnection;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -57,6 +59,8 @@ pub struct FeedServer {
     inbox: RefCell<Inbox>,
     /// The latest of shard 0.
     report: RefCell<Option<NodeReport>>,
+    /// Counts the changes of its login table.
+    login_revision: Cell<u64>,
     /// Indexed by partition, whether this node hosts it or not.
     channels: Vec<Rc<Channel>>,
     history: HistoryService,
@@ -86,6 +90,7 @@ impl FeedServer {
             receiver: receiver.get_waker(),
             inbox: Inbox::new(queues).into(),
             report: RefCell::new(None),
+            login_revision: Cell::new(0),
             channels: (0..options.partition_count).map(create_channel).collect(),
             history: HistoryService::new(history.get_waker(), requests, sources, has_slow_job),
             options,
@@ -193,18 +198,12 @@ impl FeedServer {
     }
 
     /// Returns whether no revocation of `grant` can have been confirmed. Otherwise it gets no data.
-    fn is_grant_confirmed(&self, grant: &Grant) -> bool {
+    fn is_grant_confirmed(&self, grant: &grant::CachedGrant) -> bool {
         let is_recent = |report: &NodeReport| {
             self.system.get_time() < report.time + lotus_transport::Peers::MIN_ABSENCE
         };
         self.report.borrow().as_ref().is_some_and(is_recent)
             && !self.has_missed_records()
             && !self.is_revoked(grant)
-    }
-
-    /// Returns whether the credentials of a connection were revoked or replaced.
-    fn is_revoked(&self, grant: &Grant) -> bool {
-        let report = self.report.borrow();
-        report.iter().flat_map(|report| &report.logins).any(|logins| !logins.is_current(grant))
     }
 }

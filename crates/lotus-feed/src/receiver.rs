@@ -5,6 +5,7 @@
 //! takes the output of channels without readers in large batches.
 
 use crate::FeedServer;
+use crate::fan_out::FanOut;
 use crate::link::{NodeReport, REPORT_INTERVAL};
 use lotus_partition::{FeedConsumer, Interests};
 use lotus_runtime::{Context, Outcome, Process, Time};
@@ -55,12 +56,14 @@ pub(crate) struct Inbox {
     poll_end_time: Time,
     /// The readers that the last items woke.
     reader_count: usize,
+    fan_out: FanOut,
 }
 
 impl Inbox {
     pub fn new(shards: Vec<ShardQueues>) -> Self {
-        let (leases, has_unsent_interests, poll_end_time, reader_count) = Default::default();
-        Self { shards, leases, has_unsent_interests, poll_end_time, reader_count }
+        let (leases, has_unsent_interests, poll_end_time, reader_count, fan_out) =
+            Default::default();
+        Self { shards, leases, has_unsent_interests, poll_end_time, reader_count, fan_out }
     }
 
     fn expire_leases(&mut self, now: Time) {
@@ -139,7 +142,7 @@ impl FeedServer {
                 self.apply_report(shard, report);
             }
         }
-        let reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
+        let reader_count = inbox.fan_out.wake_readers(changed_streams, self.system.get_time());
         if reader_count > 0 {
             inbox.reader_count = reader_count;
             inbox.poll_end_time = self.system.get_time() + POLL_DURATION;
@@ -154,6 +157,10 @@ impl FeedServer {
             channel.report.set(replica.map(|&replica| (replica, report.time)));
         }
         if shard == 0 {
+            let get_table = |report: &NodeReport| report.logins.as_ref().map(Arc::as_ptr);
+            if self.report.borrow().as_ref().map(get_table) != Some(get_table(&report)) {
+                self.login_revision.update(|revision| revision + 1);
+            }
             self.report.replace(Some(report));
         }
     }
@@ -192,7 +199,7 @@ impl Process for Receiver {
             }
         }
         inbox.send_interests();
-        let is_idle = now >= inbox.poll_end_time;
+        let is_idle = now >= inbox.poll_end_time && !inbox.fan_out.has_waiting_streams();
         server.signal.set_armed(is_idle);
         let interval = match is_idle && was_armed {
             true => REPORT_INTERVAL * 4,

@@ -4,7 +4,7 @@ use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::cursor::{Cursor, Wait};
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
-use lotus_access::{Grant, IdleTimer};
+use lotus_access::IdleTimer;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
 use lotus_itch::{ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
@@ -45,7 +45,7 @@ pub(super) struct SoupConnection {
     socket: Socket,
     /// `None` before the login.
     subscription: Option<(Cursor, Phase)>,
-    grant: Option<Grant>,
+    grant: Option<crate::grant::CachedGrant>,
     firm: FirmId,
     backpressure: Backpressure,
     idle_timer: IdleTimer,
@@ -167,7 +167,7 @@ impl SoupConnection {
         if !roles.has_any(lotus_types::LoginRoles::MARKET_DATA) {
             return Err(failure);
         }
-        self.grant = Some(logins.create_grant(session));
+        self.grant = Some(logins.create_grant(session).into());
         self.socket.set_authenticated(session.0);
         self.send_addresses();
         // Of several channels none is the default, because it would pass for the whole market.
@@ -306,7 +306,7 @@ impl SoupConnection {
         };
         if now >= self.next_heartbeat_time {
             self.next_heartbeat_time = now + HEARTBEAT_INTERVAL;
-            if self.grant.is_some_and(|grant| self.server.is_revoked(&grant)) {
+            if self.grant.as_ref().is_some_and(|grant| self.server.is_revoked(grant)) {
                 return Err(close_connection(&self.socket, "the credentials were revoked"));
             }
             if cursor.channel.is_current() && !self.server.has_missed_records() {
@@ -338,7 +338,7 @@ impl Process for SoupConnection {
         let has_more_input = self.read_packets(context)?;
         let mut has_more = has_more_input;
         if self.backpressure.poll_capacity(&self.socket, now)
-            && self.grant.is_none_or(|grant| self.server.is_grant_confirmed(&grant))
+            && self.grant.as_ref().is_none_or(|grant| self.server.is_grant_confirmed(grant))
         {
             has_more |= self.send_messages()?;
         }

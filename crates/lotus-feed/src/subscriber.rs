@@ -12,7 +12,7 @@ use super::history::{
     Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest, TradeSelection,
 };
 use super::subscription::Subscription;
-use lotus_access::{Connection, Grant, Logout, authenticate_with_table};
+use lotus_access::{Connection, Logout, authenticate_with_table};
 use lotus_placement::Layout;
 use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
@@ -45,7 +45,7 @@ pub(super) struct Subscriber {
     server: Rc<FeedServer>,
     connection: Rc<Connection>,
     /// `None` before the login.
-    grant: Option<Grant>,
+    grant: Option<crate::grant::CachedGrant>,
     firm: FirmId,
     roles: LoginRoles,
     /// The only group whose drop copies it gets, if there is one.
@@ -59,6 +59,8 @@ pub(super) struct Subscriber {
     snapshot: Option<SnapshotReader>,
     backpressure: Backpressure,
     next_heartbeat_time: Time,
+    /// Whether messages may be unsent for which no wakeup will come.
+    has_backlog: bool,
 }
 
 impl Subscriber {
@@ -82,6 +84,7 @@ impl Subscriber {
             snapshot: None,
             backpressure: Backpressure::default(),
             next_heartbeat_time: now,
+            has_backlog: false,
         }
     }
 
@@ -194,7 +197,7 @@ impl Subscriber {
             self.risk_group = permissions.risk_group;
         }
         self.connection.socket.set_authenticated(session.0);
-        self.grant = logins.map(|logins| logins.create_grant(session));
+        self.grant = logins.map(|logins| logins.create_grant(session).into());
         self.accept_login();
         Ok(())
     }
@@ -334,17 +337,8 @@ impl Subscriber {
         self.connection.check_limits()?;
         Ok(self.connection.check_idle(now)?.min(slow_deadline))
     }
-}
 
-impl Process for Subscriber {
-    type Message = Infallible;
-
-    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.connection.socket.set_waker(context.get_waker());
-        self.handle_wakeup(context)
-    }
-
-    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+    fn serve_connection(&mut self, context: &mut Context<Self>, is_timer: bool) -> Outcome {
         let (connection, now) = (self.connection.clone(), context.get_time());
         if self.grant.as_ref().is_some_and(|grant| self.server.is_revoked(grant)) {
             return Err(connection.log_out(LogoutReason::Revoked.into()));
@@ -356,9 +350,15 @@ impl Process for Subscriber {
         if connection.socket.is_closed() {
             return Err(ExitReason::Normal);
         }
+        // Busy channels wake the connection at their own pace, which a timer's send would exceed.
+        let skips_messages = !std::mem::replace(&mut self.has_backlog, true)
+            && is_timer
+            && self.subscriptions.values().all(|it| it.has_sent && it.cursor.channel.is_current());
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            let is_confirmed = self.grant.is_some_and(|it| self.server.is_grant_confirmed(&it));
-            has_more |= is_confirmed && self.send_messages();
+            let is_confirmed =
+                self.grant.as_ref().is_some_and(|it| self.server.is_grant_confirmed(it));
+            self.has_backlog = !is_confirmed || !skips_messages && self.send_messages();
+            has_more |= is_confirmed && self.has_backlog;
             has_more |= self
                 .send_snapshot(context.get_waker(), is_confirmed)
                 .map_err(|logout| connection.log_out(logout))?;
@@ -374,12 +374,25 @@ impl Process for Subscriber {
         }
         Ok(())
     }
+}
+
+impl Process for Subscriber {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.connection.socket.set_waker(context.get_waker());
+        self.handle_wakeup(context)
+    }
+
+    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.serve_connection(context, false)
+    }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         if context.get_time() >= self.next_heartbeat_time && !self.subscriptions.is_empty() {
             self.server.receive_report();
         }
-        self.handle_wakeup(context)?;
+        self.serve_connection(context, true)?;
         self.send_heartbeats(context.get_time());
         Ok(())
     }

@@ -93,12 +93,10 @@ impl MoldServer {
             for (encoding, lines) in server.options.mold.iterate_encodings() {
                 let mut sender =
                     previous_senders.remove(&(channel.id, encoding)).unwrap_or_else(|| {
-                        LineSender::new(Cursor::new(
-                            server,
-                            channel,
-                            encoding.into(),
-                            waker.clone(),
-                        ))
+                        LineSender::new(
+                            Cursor::new(server, channel, encoding.into(), waker.clone())
+                                .bypass_pacing(),
+                        )
                     });
                 sender.destinations.clear();
                 let own_lines = lines.iter().zip(report.own_lines).filter(|&(_, is_own)| is_own);
