@@ -69,3 +69,39 @@ periodically would otherwise send for 12 sessions in each period. Neither change
 I expected most from W, because a request waits for six iterations. It shortened the longest ones, and at 2% of steal time the sustained median went from 3.4 or 3.6 to 3.1 ms, with a faster disk in that run.
 P and S together saved about 2.5% of a core on each partition shard, and 3 million/s on three nodes refused 2.3% instead of 2.9%, both within the noise. They also delay entries, and with them one overload test of the simulator failed.
 The commits before "Remove the driver's time budgets, the proposal interval and standby batches" have W, P and S.
+
+## Quiet sessions in the library
+
+With 500,000 requests per second spread evenly over 60,000 sessions, each of eight generators has 16 µs for a request, and no two requests share a packet. One generator with 7,500 sessions at 50,000/s was profiled against one node.
+
+| µs per request | Before | After |
+|---|---|---|
+| `send`, the client's half | 4.8 | 4.7 |
+| `send`, the gateway's receive path, which loopback runs in the sender | 5.5 | 5.5 |
+| `recv` and `epoll_wait` | 1.9 | 1.9 |
+| User code, with the benchmark's bookkeeping and idle polling | 5.4 | 4.0 |
+| The generator's lag at p99, in ms | 6.4 | 0.9 |
+
+User code was all cache misses. A generator that had fallen behind visited each session six times, each time uncached, so it stayed behind. The steps were timed at 62,500/s, where the figure is the share of the time in user code and the lag at p99:
+
+| Step, each with the earlier ones | User code | Lag, ms |
+|---|---|---|
+| None | 33% | 229, 383 |
+| Prefetch the next machine; keep its connection keys and first command inline; keep one heap entry for its heartbeat, instead of one for each request | 27% | 182 |
+| Read the deadline right after input or a timer; keep busy and quiet machines in two queues, instead of sorting and scanning one list in every iteration | 26% | 90 |
+
+A separate heap for near timers, a count instead of the table of finished replays, and arithmetic instead of the generator's hash map followed, and took the lag at 50,000/s from 3.5 to 0.9 ms together.
+
+- **Prefetching gained less than expected.** The first prefetch of a page stalls until its address is translated, and the host backs this virtual machine with small pages. The number of pages counts, and not that of lines.
+- **Freeing a quiet session's empty buffers** should have let the allocator supply cached ones. Its free lists were scattered after the logins, so the miss moved into `malloc`. It was removed.
+
+The full load ran three times on an idle host. The nodes were the same in all columns.
+
+| | Before | After | After, with ten generators |
+|---|---|---|---|
+| Steal time, % | 0.1, 0, 0 | 1.7, 0, 0 | 0.7, 0, 1.1 |
+| Generators' µs per request | 16.5, 16.2, 14.6 | 17.0, 14.9, 14.3 | 18.1, 16.7, 18.4, with idle time |
+| Their lag at p99, ms | 511, 506, 179 | 612, 48, 40 | 1.7, 0.3, 0.5 |
+| Refused, % | 21, 15, 7 | 29, 8, 5 | 18, 7, 21 |
+
+**The goal of a p99 of 10 ms is missed.** The kernel takes 12 of a generator's 16 µs, so eight have a tenth to spare at best. With ten they keep their schedule and the refusals remain: the nodes needed 38 to 48 µs per request, and their 18 shards have 36.

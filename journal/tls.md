@@ -61,6 +61,14 @@ The rest is the client's 0.4 ms per handshake, so one thread cannot return more 
 second. Resumption would need a ticket key shared by all nodes, and was not built. The load generator no longer
 spreads its idle sessions 1 ms apart for TLS.
 
+### Handshake threads
+
+A handshake still cost a poller 340 µs, against about 300 µs for the sockets and the login. By a profile, caching the verified chain would save 60 µs and resumption twice that, so neither was built.
+A poller with 128 machines now lends the TLS session to one of three threads for the key generation and for each step, and keeps all I/O. Moving the socket too, as a node does, would let an event of a closed
+connection reach the next owner of its key. Keys are generated only once TCP has connected, so attempts at a dead node cost none and cannot fill the threads' queues.
+
+After a restart of three nodes, 18,000 sessions returned at 2,320 to 2,700 per second instead of 1,410 to 1,540, in one run each. The nodes shared the same four CPUs; the rate with more was not measured.
+
 ## Eviction
 
 Closing the oldest unauthenticated connection lets a fast flood evict a member between its connect and its login.

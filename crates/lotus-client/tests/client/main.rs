@@ -6,6 +6,7 @@ mod connect_queue;
 mod expiry;
 mod failover;
 mod gathering;
+mod handshakes;
 mod harness;
 mod moves;
 mod names;
