@@ -98,15 +98,13 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         }
         let window =
             u64::from(self.store.pool.rules.volatility_window_ms) * NANOSECONDS_PER_MILLISECOND;
-        self.head
-            .state
-            .anchor
-            .filter(|anchor| now.0.saturating_sub(anchor.since.0) < window)
-            .or_else(|| {
+        self.head.state.anchor.filter(|anchor| now.0.abs_diff(anchor.since.0) < window).or_else(
+            || {
                 let price =
                     self.head.state.reference_price.or(self.get_best_price(side.get_opposite()))?;
                 Some(Anchor { price, since: now })
-            })
+            },
+        )
     }
 
     #[inline(always)]

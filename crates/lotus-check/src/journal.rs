@@ -115,7 +115,10 @@ impl JournalModel {
         self.quotes.check_complete(violations);
         let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
         let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
-        if timestamp < previous {
+        // Between two days, the log time returns to corrected clocks. Leaders differ by at most 2 s.
+        let is_correction = self.day.may_correct_time && timestamp.0 + 2_000_000_000 < previous.0;
+        self.day.may_correct_time &= self.day.market_phase == lotus_types::TradingPhase::Closed;
+        if timestamp < previous && !(is_correction && self.rules_version >= 5) {
             add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
         }
         if let Some(stop) =

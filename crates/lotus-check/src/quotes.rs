@@ -77,7 +77,7 @@ impl QuoteModel {
             return;
         }
         let product = self.products.entry((firm, key)).or_default();
-        product.fills.retain(|fill| now_ms - fill.0 <= limits.window_ms.into());
+        product.fills.retain(|fill| now_ms.abs_diff(fill.0) <= limits.window_ms.into());
         product.fills.push((now_ms, price, quantity));
         let fills = product.fills.iter().map(|fill| (u128::from(fill.1.0), u128::from(fill.2.0)));
         let value = fills.clone().map(|(price, quantity)| price * quantity).sum::<u128>();

@@ -146,7 +146,7 @@ impl Ledger {
             #[inline(always)]
             |header| match header {
                 EntryHeader::Commands { timestamp } => {
-                    self.log_time = self.log_time.max(timestamp);
+                    self.advance_log_time(timestamp);
                     if self.rules_version >= 2 {
                         self.event_accounts.advance_time(timestamp);
                     }

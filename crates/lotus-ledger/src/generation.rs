@@ -244,7 +244,7 @@ impl Ledger {
     /// ones, so whole steps are added. The remainder still distinguishes two restores of one backup.
     pub fn select_generation_time(&self, wall_time_us: u64, min_time_us: u64) -> u64 {
         let last_number = self.feed_number + self.sessions.get_report_count();
-        let lower_bound = last_number.max(self.get_log_time().0 / 1000).max(min_time_us);
+        let lower_bound = last_number.max(self.get_highest_log_time().0 / 1000).max(min_time_us);
         match wall_time_us > lower_bound {
             true => wall_time_us,
             false => {

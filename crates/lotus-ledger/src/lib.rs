@@ -25,6 +25,7 @@ mod group_counts;
 mod itch;
 mod labels;
 mod legacy;
+mod log_time;
 mod look_ahead;
 mod market;
 mod output;
@@ -130,8 +131,7 @@ pub struct Ledger {
     pub applied_index: u64,
     /// Total length of the applied entries, which determines when snapshots are taken.
     pub applied_bytes: u64,
-    /// The highest entry timestamp so far. Output carries it, so log time never decreases when a
-    /// wall clock steps back or the next leader's clock is behind.
+    /// See [`log_time`].
     log_time: Timestamp,
     #[serde(deserialize_with = "rules_version::deserialize")]
     rules_version: u16,
@@ -184,6 +184,10 @@ pub struct Ledger {
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     interrupted_cascades: std::collections::BTreeMap<InstrumentIndex, Vec<lotus_book::StopTrigger>>,
+    /// The highest log time that has returned to an earlier one.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    corrected_log_time: Timestamp,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     risk_controls: Box<risk::RiskControls>,
     /// Whether this site or the venue's other one extends the history.
@@ -252,7 +256,7 @@ impl Ledger {
         self.find_instrument(symbol).filter(|&index| !self.is_delisted(index) || !is_order())
     }
 
-    /// Returns the highest entry timestamp so far.
+    /// Returns the timestamp of the last entry's output.
     #[inline]
     pub fn get_log_time(&self) -> Timestamp {
         self.log_time

@@ -130,7 +130,7 @@ impl ReferenceBook {
         let window = u64::from(self.rules.volatility_window_ms) * 1_000_000;
         let anchor = match self.anchor {
             _ if self.rules.volatility_band_bps == 0 => None,
-            Some((_, since)) if now.0.saturating_sub(since.0) < window => self.anchor,
+            Some((_, since)) if now.0.abs_diff(since.0) < window => self.anchor,
             _ => self.get_reference_price().or(best_price).map(|price| (price, now)),
         };
         let is_fill_or_kill = taker.time_in_force == TimeInForce::FillOrKill;

@@ -113,7 +113,7 @@ impl QuoteTable {
         }
         let FillWindow { fills, totals } = &mut **maker.windows.entry(product).or_default();
         let now_ms = timestamp.0 / NANOSECONDS_PER_MILLISECOND;
-        let is_old = |fill: &mut (u64, Totals)| fill.0 + u64::from(limits.window_ms) < now_ms;
+        let is_old = |fill: &mut (u64, Totals)| fill.0.abs_diff(now_ms) > limits.window_ms.into();
         while let Some((_, old)) = fills.pop_front_if(is_old) {
             totals.iter_mut().zip(old).for_each(|(total, old)| *total -= old);
         }

@@ -260,3 +260,22 @@ fn known_issue_upgraded_first_day_keeps_dated_orders() {
 
     assert_eq!(expired_count, 1, "an order of the day's date outlasts the day");
 }
+
+#[test]
+fn returns_the_log_time_to_corrected_clocks_only_between_days_from_rules_version_5() {
+    for (rules_version, expected_date) in [(4, 101), (5, 100)] {
+        let mut replay = create_market();
+        apply_commands(&mut replay, [Command::SetRules(rules_version)]);
+        set_date(&mut replay, 101);
+        set_date(&mut replay, 100);
+        assert_eq!(replay.ledger.get_log_time(), Timestamp(101 * DAY_NS));
+        end_day(&mut replay);
+
+        set_date(&mut replay, 100);
+
+        assert_eq!(replay.ledger.get_log_time(), Timestamp(expected_date * DAY_NS));
+        let restored = Replay::decode_snapshot(&replay.encode_snapshot(), 1).unwrap();
+        let generation_time = restored.ledger.select_generation_time(100 * DAY_NS / 1000 + 1, 0);
+        assert!(generation_time > 101 * DAY_NS / 1000, "{generation_time}");
+    }
+}

@@ -1,4 +1,4 @@
-//! Good-till-date orders in a market that never closes.
+//! Changes of the date in a market without a schedule.
 
 use super::*;
 
@@ -31,4 +31,30 @@ fn expires_an_order_after_its_date_in_utc_without_an_end_of_day() {
         },
     );
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn ends_a_reopening_auction_on_the_day_after_fast_clocks_were_corrected() {
+    let script = |simulation: &mut Simulation, _| {
+        let faults = (0..4).map(|node| Fault::StepClock { node, offset: 86_400 * SECOND as i64 });
+        faults.clone().for_each(|fault| simulation.start_fault(&fault));
+        simulation.run_for(2 * SECOND)?;
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        faults.for_each(|fault| simulation.end_fault(&fault));
+        simulation.run_for(2 * SECOND)?;
+        execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+        execute_request(simulation, MarketRequest::SetPhase { phase: Continuous })?;
+        let symbol = simulation.plan.instruments[0].symbol;
+        execute_request(simulation, MarketRequest::Halt { symbol })?;
+
+        simulation.submit_market_request(MarketRequest::Resume { symbol, auction_ms: Some(500) });
+        simulation.run_for(SECOND)?;
+
+        let actual = describe_days(simulation);
+        assert!(actual.ends_with("halted reopening-auction continuous"), "{actual}");
+        let last_time = list_feed(simulation).last().unwrap().timestamp.0 - WALL_TIME_ORIGIN;
+        assert!(last_time <= simulation.now + SECOND, "{last_time}");
+        Ok(())
+    };
+    assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
 }
