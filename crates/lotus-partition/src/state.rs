@@ -84,6 +84,7 @@ impl PartitionState {
             log: LogView::try_capture(&partition.group, last_index)?,
             amendments: self.ledger.get_amendments(),
             hash_seed: partition.hash_seed,
+            archive_directory: partition.archive_directory.clone(),
         })
     }
 

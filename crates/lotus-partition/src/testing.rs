@@ -139,6 +139,7 @@ impl TestLog {
             chunks: Default::default(),
             itch_cursors: Default::default(),
             permissions: Default::default(),
+            archive_directory: None,
         }
     }
 

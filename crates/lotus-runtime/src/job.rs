@@ -36,11 +36,13 @@ pub enum JobQueue {
     Record,
     /// Replays that record missing output, at low CPU priority.
     Recompute,
+    /// Members' reads of storage outside the node, at low CPU priority. They may hang or take minutes.
+    Import,
 }
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 15] = {
+    pub const ALL: [JobQueue; 16] = {
         use JobQueue::*;
         [
             Write,
@@ -58,6 +60,7 @@ impl JobQueue {
             Plan,
             Record,
             Recompute,
+            Import,
         ]
     };
 
@@ -76,6 +79,7 @@ impl JobQueue {
             Self::Plan => 12,
             Self::Record => 13,
             Self::Recompute => 14,
+            Self::Import => 15,
         }
     }
 }

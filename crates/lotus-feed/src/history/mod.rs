@@ -16,7 +16,7 @@ use crate::cursor::Encoding;
 use crate::link::{CaptureRequest, Source};
 use crate::message_log::{MessageLog, encode_drop_copy};
 use lotus_ledger::{ItchChannel, Replay};
-use lotus_partition::{CopySearch, HistoryError};
+use lotus_partition::{ArchivedTrades, CopySearch, HistoryError};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{Context, Job, JobQueue, Outcome, Process, Time, Waker};
 use lotus_types::PartitionId;
@@ -26,17 +26,18 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tasks::{MESSAGES_PER_TASK, Task, Tasks};
 
-/// The lane of recent gaps, that of older gaps and of trades, and those of snapshots.
-const LANE_QUEUES: [JobQueue; 5] = {
+/// The lane of recent gaps, that of older gaps and of trades, that of archived trades, and those of snapshots.
+const LANE_QUEUES: [JobQueue; 6] = {
     use JobQueue::*;
-    [Feed, Query, Rebuild(0), Rebuild(1), Rebuild(2)]
+    [Feed, Query, Import, Rebuild(0), Rebuild(1), Rebuild(2)]
 };
-const FIRST_SNAPSHOT_LANE: usize = 2;
+const ARCHIVE_LANE: usize = 2;
+const FIRST_SNAPSHOT_LANE: usize = 3;
 /// A gap is recent if it starts within this many messages of those in memory.
 const RECENT_MESSAGE_COUNT: u64 = 4 * MESSAGES_PER_TASK;
 /// The state behind a snapshot is kept for this long, so that the next replays only newer entries.
@@ -93,6 +94,8 @@ pub(crate) enum Failure {
     Unavailable,
     /// No replica retains it.
     Expired,
+    /// Only the archive directory may have it. The task is repeated there, so no reader sees this.
+    Archived,
     /// A restore or a forced recovery has discarded the position of the request.
     HistoryLost,
     /// The result was dropped to stay within the memory limit.
@@ -116,13 +119,18 @@ fn compute_output(
     source: Source,
     channel: ItchChannel,
     state: &mut Option<Replay>,
+    archived_trades: Option<&mut ArchivedTrades>,
 ) -> Result<Output, Failure> {
     let log = match (query, source) {
         (
             Query::Snapshot { format: SnapshotFormat::Trades(selection), .. },
             Source::Log(history),
         ) => {
-            let page = trades::encode_trade_page((channel.partition, &history), selection);
+            let page = trades::encode_trade_page(
+                (channel.partition, &history),
+                selection,
+                archived_trades,
+            );
             return page.map(Output::Snapshot);
         }
         (Query::Snapshot { format, .. }, Source::Log(history)) => {
@@ -229,11 +237,13 @@ pub(crate) struct HistoryProcess {
     server: Rc<FeedServer>,
     lanes: [Option<RunningTask>; LANE_QUEUES.len()],
     states: BTreeMap<PartitionId, CachedState>,
+    /// What the jobs of `ARCHIVE_LANE` share, and the last time at which one ran.
+    archived_trades: Option<(Arc<Mutex<ArchivedTrades>>, Time)>,
 }
 
 impl HistoryProcess {
     pub fn new(server: Rc<FeedServer>) -> Self {
-        Self { server, lanes: Default::default(), states: BTreeMap::new() }
+        Self { server, lanes: Default::default(), states: BTreeMap::new(), archived_trades: None }
     }
 
     fn get_reset_count(&self, PartitionId(index): PartitionId) -> u64 {
@@ -245,7 +255,9 @@ impl HistoryProcess {
             Query::Messages(query) => {
                 lane_index == usize::from(query.missing_count > RECENT_MESSAGE_COUNT)
             }
-            Query::Snapshot { format: SnapshotFormat::Trades(_), .. } => lane_index == 1,
+            Query::Snapshot { format: SnapshotFormat::Trades(_), .. } => {
+                lane_index == if task.is_archived.get() { ARCHIVE_LANE } else { 1 }
+            }
             // It waits for the state that a running snapshot of its partition leaves.
             Query::Snapshot { .. } => {
                 let mut snapshots = self.lanes[FIRST_SNAPSHOT_LANE..].iter().flatten();
@@ -302,10 +314,18 @@ impl HistoryProcess {
         };
         let channel =
             ItchChannel { partition, partition_count: self.server.options.partition_count };
+        let archived_trades = (running.task.is_archived.get())
+            .then(|| self.archived_trades.get_or_insert_default().0.clone());
         let compute = move || {
+            // After a panic the reader has no replay, so it is still valid.
+            let mut archived_trades = (archived_trades.as_ref())
+                .map(|it| it.lock().unwrap_or_else(std::sync::PoisonError::into_inner));
             let cached = cached.filter(|cached| cached.reset_count == reset_count);
             let mut state = cached.map(|cached| cached.state);
-            (compute_output(query, source, channel, &mut state), state)
+            (
+                compute_output(query, source, channel, &mut state, archived_trades.as_deref_mut()),
+                state,
+            )
         };
         running.stage =
             Stage::Computing(context.get_system().spawn_job(queue, context.get_waker(), compute));
@@ -323,6 +343,17 @@ impl HistoryProcess {
         }
     }
 
+    /// Frees the replay of a member that has not asked for its next page.
+    fn expire_archived_trades(&mut self, context: &Context<Self>) {
+        let Some((_, last_time)) = &mut self.archived_trades else { return };
+        if self.lanes[ARCHIVE_LANE].is_some() {
+            *last_time = context.get_time();
+        } else if context.get_time() >= *last_time + STATE_TIMEOUT {
+            let expired = self.archived_trades.take();
+            context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), move || drop(expired));
+        }
+    }
+
     fn finish_job(&mut self, lane_index: usize, now: Time) -> Option<()> {
         let Stage::Computing(job) = &self.lanes[lane_index].as_ref()?.stage else { return None };
         let (result, state) = job.try_take()?.unwrap_or((Err(Failure::Unavailable), None));
@@ -330,6 +361,10 @@ impl HistoryProcess {
         if let Some(state) = state {
             let cached = CachedState { state, reset_count, expiry_time: now + STATE_TIMEOUT };
             self.states.insert(task.partition, cached);
+        }
+        if matches!(result, Err(Failure::Archived)) {
+            task.queue_for_archive();
+            return Some(());
         }
         let byte_count = match &result {
             Ok(Output::Messages(log)) => log.count_bytes(),
@@ -367,7 +402,9 @@ impl Process for HistoryProcess {
         for expired in self.states.extract_if(.., |_, cached| now >= cached.expiry_time) {
             context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), move || drop(expired));
         }
-        if !server.history.tasks.borrow().is_empty() || !self.states.is_empty() {
+        self.expire_archived_trades(context);
+        let has_states = !self.states.is_empty() || self.archived_trades.is_some();
+        if !server.history.tasks.borrow().is_empty() || has_states {
             context.set_timer(now + POLL_INTERVAL);
         }
         Ok(())

@@ -37,6 +37,8 @@ struct Reader {
 pub(super) struct Task {
     pub partition: PartitionId,
     pub query: Query,
+    /// Whether it needs the archive directory.
+    pub is_archived: Cell<bool>,
     state: RefCell<State>,
     /// A time before its source was captured, or `Time::MAX` while it is queued.
     pub start_time: Cell<Time>,
@@ -61,6 +63,14 @@ impl Task {
                 own.encoding == other.encoding && positions.contains(&other.position)
             }
             _ => false,
+        }
+    }
+
+    /// Repeats a running task with the archive directory.
+    pub fn queue_for_archive(&self) {
+        if matches!(*self.state.borrow(), State::Running) {
+            self.is_archived.set(true);
+            self.state.replace(State::Queued);
         }
     }
 
@@ -136,9 +146,17 @@ impl Tasks {
         let shared = tasks.find(|task| task.partition == partition && task.can_answer(query));
         let task = shared.cloned().unwrap_or_else(|| {
             let (state, start_time) = (State::Queued.into(), Time::MAX.into());
-            let (expiry_time, byte_count, readers) = Default::default();
-            let task =
-                Task { partition, query, state, start_time, expiry_time, byte_count, readers };
+            let (is_archived, expiry_time, byte_count, readers) = Default::default();
+            let task = Task {
+                partition,
+                query,
+                is_archived,
+                state,
+                start_time,
+                expiry_time,
+                byte_count,
+                readers,
+            };
             self.tasks.push_mut(Rc::new(task)).clone()
         });
         let reader = Rc::new(Reader { account, waker });

@@ -3,7 +3,7 @@
 use super::Failure;
 use super::snapshot::Snapshot;
 use crate::message_log::encode_drop_copy;
-use lotus_partition::{History, TradePage, TradeQuery};
+use lotus_partition::{ArchivedTrades, History, HistoryError, TradePage, TradeQuery};
 use lotus_protocol::{ServerMessage, TradePageEnd};
 use lotus_types::{FirmId, PartitionId, RiskGroupId};
 
@@ -16,10 +16,11 @@ pub(crate) struct TradeSelection {
     pub cursor: u64,
 }
 
-/// Runs in a job.
+/// Runs in a job. It reads the archive directory only with `archived_trades`.
 pub(super) fn encode_trade_page(
     (partition, history): (PartitionId, &History),
     TradeSelection { firm, risk_group, day_number, cursor }: TradeSelection,
+    archived_trades: Option<&mut ArchivedTrades>,
 ) -> Result<Snapshot, Failure> {
     let [ended_day_number, current_day_number] = history.get_day_numbers();
     let day_number = if day_number == 0 { ended_day_number.max(1) } else { day_number };
@@ -29,7 +30,13 @@ pub(super) fn encode_trade_page(
     let TradePage { mut sides, mut next_index, last_index, has_day_ended } = match day_number
         <= current_day_number
     {
-        true => history.find_trades(query)?,
+        true if let Some(reader) = archived_trades => {
+            reader.find_trades((partition, history), query)?
+        }
+        true => history.find_trades(query).map_err(|error| match error {
+            HistoryError::Expired(_) if history.has_archive_directory() => Failure::Archived,
+            error => error.into(),
+        })?,
         false => {
             TradePage { sides: Vec::new(), next_index: None, last_index: 0, has_day_ended: false }
         }

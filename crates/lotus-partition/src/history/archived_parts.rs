@@ -1,7 +1,7 @@
 //! Replays that start in the archived parts of a day whose end is still retained.
 
 use super::day_copy::{format_copy_prefix, format_day_name};
-use super::{History, LogView, SharedPrefix, load_snapshot};
+use super::{History, HistoryError, LogView, SharedPrefix, TradePage, TradeQuery, load_snapshot};
 use lotus_journal::Archive;
 use lotus_ledger::Replay;
 use lotus_types::PartitionId;
@@ -13,7 +13,49 @@ pub struct ArchivedReplay {
     pub(super) parts: Vec<SharedPrefix>,
 }
 
+/// Reads pages of trades from archived parts. Those have no snapshots to resume from, so it keeps the
+/// replay for the page that follows its last one.
+#[derive(Default)]
+pub struct ArchivedTrades(Option<((PartitionId, TradeQuery), ArchivedReplay)>);
+
+impl ArchivedTrades {
+    /// Creates a reader without a replay.
+    pub const fn new() -> Self {
+        Self(None)
+    }
+
+    /// Returns a page for which [`History::find_trades`] has found the history expired.
+    pub fn find_trades(
+        &mut self,
+        (partition, history): (PartitionId, &History),
+        query: TradeQuery,
+    ) -> Result<TradePage, HistoryError> {
+        let paused = self.0.take().filter(|(key, _)| *key == (partition, query));
+        let archived = paused.map(|(_, archived)| archived).or_else(|| {
+            let directory = history.archive_directory.as_ref()?;
+            let copies = history.open_archived_parts(directory, partition, query.day_number);
+            history.start_archived_replay(&copies)
+        });
+        let expiry = || HistoryError::Expired(history.log.archive.find_replayable_start());
+        let mut archived = archived.ok_or_else(expiry)?;
+        let page = history.find_archived_trades(&mut archived, query)?;
+        let next_query = page.next_index.map(|after_index| TradeQuery { after_index, ..query });
+        self.0 = next_query.map(|query| ((partition, query), archived));
+        Ok(page)
+    }
+
+    /// Frees the replay if it waits for `query`, which the retained history has answered.
+    pub fn discard_replay(&mut self, partition: PartitionId, query: TradeQuery) {
+        self.0.take_if(|(key, _)| *key == (partition, query));
+    }
+}
+
 impl History {
+    /// Returns whether the parts of a day that retention has removed may have been archived.
+    pub fn has_archive_directory(&self) -> bool {
+        self.archive_directory.is_some()
+    }
+
     /// Opens every readable copy, by any node of any cluster, of a part of the day `day_number`, and
     /// of the later days that separate those parts from the retained history.
     pub fn open_archived_parts(

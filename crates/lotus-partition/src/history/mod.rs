@@ -28,7 +28,7 @@ mod tests;
 mod trade_cursors;
 mod verification;
 
-pub use archived_parts::ArchivedReplay;
+pub use archived_parts::{ArchivedReplay, ArchivedTrades};
 pub use break_search::{BreakSearch, TradeState};
 pub(crate) use closed_days::{ClosedDays, RetentionGoal, find_due_boundary, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};

@@ -32,6 +32,7 @@ pub struct History {
     pub(crate) chunks: ChunkSet,
     pub(crate) itch_cursors: ItchCursors,
     pub(crate) permissions: lotus_ledger::PermissionTable,
+    pub(crate) archive_directory: Option<std::path::PathBuf>,
 }
 
 impl History {

@@ -318,6 +318,8 @@ fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
     let path = venue.directory.path().join("trades.csv");
     let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
     assert!(text.contains("Wrote 4 rows"), "{text}");
+    let member_path = venue.directory.path().join("member.csv");
+    venue.assert_output(&format!("trade-file {} --day 1", member_path.display()), 0, "2 rows");
     let text = fs::read_to_string(path).unwrap();
     // Each row from `trade_id` to `liquidity`.
     let rows = text.lines().skip(1).map(|line| Vec::from_iter(line.split(','))[2..8].join(","));

@@ -14,7 +14,7 @@ use lotus_admin::{
 };
 use lotus_node::{Node, SiteRole};
 use lotus_partition::{
-    ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
+    ArchivedTrades, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
     TradePage, TradeQuery, TradeSide, TradeState,
 };
 use lotus_runtime::JobQueue;
@@ -27,9 +27,7 @@ use tokio::sync::{Mutex, Semaphore, oneshot};
 static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
 /// Bounds the traces, each of which holds a copy of its partition's state.
 static TRACE_PERMITS: Semaphore = Semaphore::const_new(2);
-/// Continues the last page of trades from archived parts, which have no snapshots to resume from.
-static PAUSED_REPLAY: Mutex<Option<((PartitionId, TradeQuery), ArchivedReplay)>> =
-    Mutex::const_new(None);
+static ARCHIVED_TRADES: Mutex<ArchivedTrades> = Mutex::const_new(ArchivedTrades::new());
 const MAX_TRACE_RESULT_COUNT: usize = 100_000;
 const MAX_BREAK_ATTEMPT_COUNT: usize = 200;
 const BREAK_ATTEMPT_INTERVAL: Duration = Duration::from_millis(10);
@@ -188,31 +186,15 @@ async fn find_trades(
     query: TradeQuery,
 ) -> Result<TradePage, ApiError> {
     let (result, history) = api.run_scan(move || Ok((history.find_trades(query), history))).await?;
-    let (expiry, directory) = match (result, api.archive_directory.clone()) {
-        (Err(expiry @ HistoryError::Expired(_)), Some(directory)) => (expiry, directory),
-        (result, _) => {
-            if let Ok(mut paused) = PAUSED_REPLAY.try_lock() {
-                paused.take_if(|(key, _)| *key == (partition, query));
-            }
-            return result.map_err(create_replay_error);
+    if !matches!(result, Err(HistoryError::Expired(_))) || !history.has_archive_directory() {
+        if let Ok(mut archived_trades) = ARCHIVED_TRADES.try_lock() {
+            archived_trades.discard_replay(partition, query);
         }
-    };
-    let mut paused = PAUSED_REPLAY.lock().await;
-    let scan = move || {
-        let archived = match paused.take() {
-            Some((key, archived)) if key == (partition, query) => Some(archived),
-            _ => {
-                let copies = history.open_archived_parts(&directory, partition, query.day_number);
-                history.start_archived_replay(&copies)
-            }
-        };
-        let mut archived = archived.ok_or(expiry)?;
-        let page = history.find_archived_trades(&mut archived, query)?;
-        let next_query = page.next_index.map(|after_index| TradeQuery { after_index, ..query });
-        *paused = next_query.map(|query| ((partition, query), archived));
-        Ok(page)
-    };
-    api.run_search_step(true, scan).await
+        return result.map_err(create_replay_error);
+    }
+    let mut archived_trades = ARCHIVED_TRADES.lock().await;
+    api.run_search_step(true, move || archived_trades.find_trades((partition, &history), query))
+        .await
 }
 
 async fn query_orders(
