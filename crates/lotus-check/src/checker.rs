@@ -91,8 +91,8 @@ impl PartitionChecker {
                     .or_default()
                     .push(interval);
             }
-            DecodedEvent::Complete(Event::DropCopy(firm, copy)) => {
-                drop_copies.load_copy(firm, copy)
+            DecodedEvent::Complete(Event::DropCopy(scope, copy)) => {
+                drop_copies.load_copy(scope, copy)
             }
             DecodedEvent::Complete(Event::Subscriber(subscriber, event)) => {
                 subscribers.load_event(subscriber, event, &mut violations);
@@ -126,7 +126,14 @@ impl PartitionChecker {
                 if !self.drop_copies.is_empty()
                     && let Some(firm) = self.model.protection.get_firm(*session)
                 {
-                    self.drop_copies.check_report(firm, *session, *report, &mut self.violations);
+                    let (scope, version) =
+                        (self.model.risk.get_scope(*session, firm), self.model.rules_version);
+                    self.drop_copies.check_report(
+                        scope,
+                        (*session, *report),
+                        version,
+                        &mut self.violations,
+                    );
                 }
                 if let Some(history) = self.sessions.get_mut(session) {
                     history.check_report(report, &self.options, &mut self.violations);

@@ -9,8 +9,8 @@ pub use compact::CompactEncoder;
 pub(crate) use compact::Received;
 
 use lotus_types::{
-    DropCopy, FeedMessage, FirmId, NodeId, PartitionId, Price, Quantity, Report, Request,
-    RequestId, Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase, append_encoded,
+    DropCopy, FeedMessage, NodeId, PartitionId, Price, Quantity, Report, Request, RequestId,
+    RiskScope, Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase, append_encoded,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -113,7 +113,7 @@ pub enum SubscriberEvent {
 pub(crate) enum Event {
     Session(SessionId, SessionEvent),
     Subscriber(SubscriberId, SubscriberEvent),
-    DropCopy(FirmId, DropCopy),
+    DropCopy(RiskScope, DropCopy),
     Offline(SessionId, NodeId, Range<Timestamp>),
 }
 
@@ -172,9 +172,9 @@ impl PartitionRecording {
         self.record_event(Event::Subscriber(subscriber, event));
     }
 
-    /// Appends a drop copy that a subscriber of `firm` received.
-    pub fn record_drop_copy(&mut self, firm: FirmId, copy: DropCopy) {
-        self.record_event(Event::DropCopy(firm, copy));
+    /// Appends a drop copy that a subscriber of the firm or risk group `scope` received.
+    pub fn record_drop_copy(&mut self, scope: RiskScope, copy: DropCopy) {
+        self.record_event(Event::DropCopy(scope, copy));
     }
 
     /// Passes each event to `visit`, in order, up to the first that is malformed.

@@ -8,12 +8,17 @@ use lotus_node::OperatorCommand;
 use lotus_types::{
     CancelScope, CommandIds, CommandSubject, FirmId, Instrument, JournalRecord, LimitKind,
     OperatorAction, PartitionId, Permissions, Price, ProtectionAction, Quantity, RateLimits,
-    RiskGroupId, RiskLimits, SessionId, Side, Symbol,
+    RiskGroupId, RiskLimits, RiskScope, SessionId, Side, Symbol,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 impl Plan {
+    /// Returns the firm and the risk group of the member at `index`.
+    pub fn get_scope(&self, index: usize) -> RiskScope {
+        RiskScope { firm: self.get_firm(index), risk_group: self.get_permissions(index).risk_group }
+    }
+
     /// Turns on the protection requests, and limits that the members reach but the probes do not.
     pub fn enable_protection(&mut self, random: &mut Random) {
         self.protection_percent = random.choose(&[1, 4, 12]);
@@ -161,15 +166,28 @@ impl Simulation {
         counts
     }
 
-    /// Checks that the drop copy has reached the firm's last report in `journal`.
+    /// Checks that the drop copy has reached the last report of its firm or risk group in `journal`.
     pub fn check_drop_copy_delivery(
         &self,
         partition: PartitionId,
         journal: &[JournalRecord],
     ) -> Result<(), String> {
-        self.subscribers.iter().flat_map(|subscriber| &subscriber.drop_copy).try_for_each(|client| {
-            let is_own = |record: &&_| matches!(record, JournalRecord::Report(session, _) if self.plan.get_firm(session.0 as usize) == client.firm);
-            let expected = Some(journal.iter().filter(is_own).count() as u64 + 1);
+        let mut clients = self.subscribers.iter().flat_map(|subscriber| &subscriber.drop_copy);
+        clients.try_for_each(|client| {
+            // Before rules version 5, a risk group's numbers count the reports of its whole firm.
+            let (mut counted_scope, mut count) = (RiskScope::from_firm(client.scope.firm), 0);
+            for record in journal {
+                match record {
+                    JournalRecord::RulesVersion(5..) => counted_scope = client.scope,
+                    JournalRecord::Report(session, _) => {
+                        let mut scopes =
+                            self.plan.get_scope(session.0 as usize).iterate_enclosing();
+                        count += u64::from(scopes.any(|scope| scope == counted_scope));
+                    }
+                    _ => {}
+                }
+            }
+            let expected = Some(count + 1);
             let actual = client.get_next_number(partition);
             let error = || format!("drop copy {partition} is at {actual:?}, expected {expected:?}");
             (actual >= expected).then_some(()).ok_or_else(error)

@@ -82,7 +82,7 @@ impl Simulation {
             subscriber.trade_reader = (index == 0 && plan.has_trade_reader)
                 .then(|| TradeReader::new(host, options.clone()));
             subscriber.drop_copy = (index == 0 && plan.protection_percent > 0)
-                .then(|| DropCopyClient::new(host, options, plan.get_firm(0)));
+                .then(|| DropCopyClient::new(host, options, plan.get_scope(0)));
             subscriber
         };
         let subscribers = (0..plan.subscriber_count).map(create_subscriber).collect();

@@ -220,7 +220,7 @@ impl History {
 
     fn check_recording(&self, mut recording: PartitionRecording) -> Vec<String> {
         for (firm, copy) in self.drop_copies.iter().cloned() {
-            recording.record_drop_copy(firm, copy);
+            recording.record_drop_copy(lotus_types::RiskScope::from_firm(firm), copy);
         }
         let mut checker = PartitionChecker::new(PartitionId(0), &recording, self.options);
         self.journal.iter().for_each(|record| checker.check_record(record));

@@ -3,17 +3,17 @@
 use super::{ClientContext, Driver};
 use crate::network::HostIndex;
 use lotus_client::{Start, SubscriberEvent, SubscriberOptions, SubscriberState};
-use lotus_types::{FirmId, PartitionId};
+use lotus_types::{PartitionId, RiskScope};
 
 pub(crate) struct DropCopyClient {
-    pub firm: FirmId,
+    pub scope: RiskScope,
     driver: Driver<SubscriberState>,
 }
 
 impl DropCopyClient {
-    pub fn new(host: HostIndex, options: SubscriberOptions, firm: FirmId) -> Self {
+    pub fn new(host: HostIndex, options: SubscriberOptions, scope: RiskScope) -> Self {
         let options = SubscriberOptions { is_drop_copy: true, ..options };
-        Self { firm, driver: Driver::new(host, SubscriberState::new(options, 0)) }
+        Self { scope, driver: Driver::new(host, SubscriberState::new(options, 0)) }
     }
 
     pub fn lose_connections(&mut self) {
@@ -40,7 +40,7 @@ impl DropCopyClient {
                     context
                         .recording
                         .get_partition_mut(partition)
-                        .record_drop_copy(self.firm, copy);
+                        .record_drop_copy(self.scope, copy);
                 }
                 SubscriberEvent::Subscribed { .. } | SubscriberEvent::GenerationStarted { .. } => {}
                 SubscriberEvent::Disconnected { ref reason, .. }
