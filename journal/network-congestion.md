@@ -26,6 +26,7 @@ Each further rule closed a case that the simulator or three real nodes showed:
 | The load doubles from 92% of the capacity, so no rate can rise by a quarter | One hand-over, after which 78% of the earlier load was served | A congested neighbor explains the symptoms |
 | One leader is saturated from 90% of its capacity | Its sessions moved | Under heavy traffic the leaderships leave first, as an experiment. The sessions follow only if the symptoms stay |
 | A fault begins together with a rise | It was never detected | After 2 s in which one node alone is impaired, the same experiment starts |
+| On a busy host the node's own stalls interrupt the evidence of a delay | One of two real delays counted as a gradual queue, for good | Only a short round trip ends a run of slow ticks |
 | The simulator's faults begin 100 ms after its flow of 650 kB/s | They counted as load | Traffic below 1 MiB/s explains nothing. 512 KiB/s was too low |
 
 **Wrong guess:** that the neighbors' speeds alone would do. They are medians, and they travel behind the congestion.
@@ -50,6 +51,17 @@ carries under half of what it did. Lateness was acted on only when it began, and
 A replica now also abandons a late leader at each tick and at each vote request, as it does a suspected one. That only forgets a leader, which is always safe.
 
 The node itself had stopped being degraded, because its echoes became too rare. A heartbeat without an echo now gives a lower bound on the round trip.
+
+## Timeouts behind a backlog
+
+A gateway took a request that was unanswered for 500 ms for lost, and fenced its stream. The fence waited in the same queue, timed out after 200 ms, and its repetition voided the answer to it.
+Both timeouts now grow by four round trips of the link. On five nodes at 20 Mbit/s, with about three times the load that they carry, in one run each:
+
+| | Before | Now |
+|---|---|---|
+| Orders refused as `Unavailable` | 17,200 | 2 |
+| Longest cancel | 5.4 s | 0.9 s |
+| Until nothing was refused after the overload | 2 s | 1 s |
 
 ## Costs
 

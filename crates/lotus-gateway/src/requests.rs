@@ -350,6 +350,8 @@ impl Member {
         }
         let mut next_check_time = Time::MAX;
         let has_gap = self.get_attachment(partition).cursor.has_gap();
+        let backlog_delay = (self.get_route(partition).get_stream())
+            .map_or(Duration::ZERO, |stream| self.gateway.estimate_backlog_delay(stream.leader));
         self.retain_requests(partition, 0, |member, entry| {
             let is_in_doubt = entry.sent.is_some_and(|(nonce, _)| Some(nonce) != open_nonce);
             let timeout = match entry.sent {
@@ -360,7 +362,8 @@ impl Member {
                         Some(_) => FENCE_MASS_CANCEL_AFTER,
                         None => FENCE_AFTER,
                     };
-                    let fence_time = send_time + fence_after.max(options.order_deadline * 4);
+                    let fence_time =
+                        send_time + fence_after.max(options.order_deadline * 4) + backlog_delay;
                     if now >= fence_time {
                         member.gateway.close_route(partition);
                         // The ledger also drops the requests of a superseded connection, whose

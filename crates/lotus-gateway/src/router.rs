@@ -23,6 +23,8 @@ use std::time::Duration;
 /// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
 const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_FENCE_DOUBLINGS: u32 = 4;
+/// An answer takes one round trip to the leader and one to its standby, and either may have doubled.
+const BACKLOG_ROUND_TRIP_COUNT: u32 = 4;
 /// How often a node that has been absent checks whether it has the current logins.
 const SYNCHRONIZATION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -244,10 +246,13 @@ impl Router {
             };
             let is_current = route.term == term
                 && route.get_current_stream().is_some_and(|stream| stream.leader == leader);
+            let backlog_delay = self.gateway.estimate_backlog_delay(leader);
             route.timeout_count = match route.state {
                 RouteState::Open(_) if is_current => continue,
-                RouteState::Fencing { retry_time, .. } if is_current && now < retry_time => {
-                    context.set_timer(retry_time);
+                RouteState::Fencing { retry_time, .. }
+                    if is_current && now < retry_time + backlog_delay =>
+                {
+                    context.set_timer(retry_time.max(now + backlog_delay.min(FENCE_TIMEOUT / 8)));
                     continue;
                 }
                 RouteState::Fencing { .. } if is_current => route.timeout_count + 1,
@@ -282,6 +287,13 @@ impl Router {
 }
 
 impl Gateway {
+    /// Returns how long the queues of the link to `leader` may delay an answer. A fence would wait in
+    /// them too, and so would its repetition, which voids the answer to the first.
+    pub(super) fn estimate_backlog_delay(&self, leader: NodeId) -> Duration {
+        let delay = self.peers.get_round_trip(leader).max(self.peers.get_input_delay(leader));
+        delay.unwrap_or_default() * BACKLOG_ROUND_TRIP_COUNT
+    }
+
     pub(crate) fn get_fence_position(&self, partition: PartitionId) -> StreamPosition {
         self.fence_positions[usize::from(partition.0)].get()
     }

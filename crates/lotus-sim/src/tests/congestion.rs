@@ -7,7 +7,7 @@ use crate::network::get_host;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_types::{Action, PartitionId, ReportKind, Side};
+use lotus_types::{Action, OrderId, PartitionId, ReportKind, Side};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -218,4 +218,30 @@ fn replaces_a_leader_whose_output_has_lost_most_of_its_bandwidth() {
             check_fault(simulation, load, limit_output, [400 * MILLISECOND, 800 * MILLISECOND])
         });
     }
+}
+
+/// Every answer takes longer than the time after which a request or a fence counts as lost.
+#[test]
+fn keeps_its_streams_behind_a_long_queue() {
+    run_limited((3, 1, 20), |simulation, load| {
+        let links = list_links(&[0, 1, 2], &[0, 1, 2]);
+        for delay in (10..=150).step_by(10).map(|delay_ms| delay_ms * MILLISECOND) {
+            simulation.start_fault(&Fault::Delay { links: links.clone(), delay });
+            load.run_for(simulation, 0, SECOND / 5)?;
+        }
+        let symbol = simulation.plan.instruments[0].symbol;
+        let leader = simulation.find_leader(simulation.plan.get_partition(symbol)).unwrap();
+        let index = load.gateways.iter().position(|&it| get_host(it) != leader).unwrap();
+        for order_id in 1..=10 {
+            let cancel = Action::Cancel { order_id: OrderId(order_id), side: Side::Sell };
+            simulation.access_member(index, |it, context| it.send_request(symbol, cancel, context));
+            simulation.run_for(SECOND / 5)?;
+        }
+        simulation.run_for(SECOND / 2)?;
+
+        let latencies = &simulation.members[index].latencies;
+        assert_eq!(latencies.len(), 10);
+        assert!(latencies.iter().all(|&it| it < 620 * MILLISECOND), "{latencies:?}");
+        Ok(())
+    });
 }

@@ -22,7 +22,7 @@ const DRAIN_TIME: Duration = Duration::from_secs(2);
 const MAX_ISOLATED_CONGESTION: Duration = Duration::from_secs(2);
 /// The neighbors explain an impairment after this many ticks.
 const SHARED_TICK_COUNT: u32 = 4;
-/// A queue is gradual if this many of the 16 ticks before the delayed ones had a short one.
+/// A queue is gradual if this many of the 16 ticks before the slow ones had a short one.
 const GRADUAL_TICK_COUNT: u32 = 3;
 /// A hand-over, and the draining of the queue, take this many ticks and order deadlines.
 const PROBATION_TICK_COUNT: u32 = 3;
@@ -32,10 +32,8 @@ const PROBATION_DEADLINE_COUNT: u32 = 4;
 pub(super) struct Symptoms {
     /// The bytes that it has received and sent so far.
     pub total_lengths: [u64; 2],
-    /// That of its best link.
-    pub round_trip: Duration,
-    /// The consecutive ticks at which that was too long.
-    pub delayed_count: u32,
+    /// That of its best link, if the links have recent samples.
+    pub round_trip: Option<Duration>,
     /// Whether the usual round trip is short.
     pub has_margin: bool,
     /// Whether the delay has lasted, or the node stalls again and again, or its links lose packets.
@@ -58,7 +56,10 @@ pub(super) struct Diagnoser {
     diagnosis: Diagnosis,
     /// A bit for each tick, from the latest on: whether the round trip showed a short queue.
     queue_ticks: u32,
-    /// The consecutive impaired ticks with and without a neighbor that is fast.
+    /// The consecutive ticks with a long round trip. The node's own stalls interrupt an impairment,
+    /// but not this.
+    slow_count: u32,
+    /// The consecutive slow or impaired ticks with and without a neighbor that is fast.
     isolated_count: u32,
     shared_count: u32,
     hold_count: u32,
@@ -75,6 +76,7 @@ impl Diagnoser {
             traffic: TrafficHistory::new(options.order_deadline),
             diagnosis: Diagnosis::Healthy,
             queue_ticks: 0,
+            slow_count: 0,
             isolated_count: 0,
             probation_count: 0,
             probation_rate: 0,
@@ -88,11 +90,15 @@ impl Diagnoser {
         let DetectorOptions { heartbeat_interval, order_deadline, .. } = self.options;
         let &Symptoms { round_trip, is_impaired, has_only_slow_neighbors, .. } = symptoms;
         let was_congested = self.diagnosis == Diagnosis::Congestion;
-        let has_queue = is_impaired || !symptoms.has_margin || round_trip > order_deadline / 2;
-        self.traffic.record_tick(now, symptoms.total_lengths, has_queue || was_congested);
-        self.queue_ticks = self.queue_ticks << 1 | u32::from(round_trip > order_deadline / 4);
         let count_tick = |count: u32, is_counted| count.saturating_add(1) * u32::from(is_counted);
-        let is_isolated = is_impaired && !has_only_slow_neighbors;
+        if let Some(round_trip) = round_trip {
+            self.queue_ticks = self.queue_ticks << 1 | u32::from(round_trip > order_deadline / 4);
+            self.slow_count = count_tick(self.slow_count, round_trip > order_deadline / 2);
+        }
+        let is_slow = is_impaired || self.slow_count > 0;
+        let has_queue = is_slow || !symptoms.has_margin;
+        self.traffic.record_tick(now, symptoms.total_lengths, has_queue || was_congested);
+        let is_isolated = is_slow && !has_only_slow_neighbors;
         self.shared_count = count_tick(self.shared_count, is_impaired && !is_isolated);
         self.isolated_count = count_tick(self.isolated_count, is_isolated);
         self.probation_count = count_tick(self.probation_count, is_isolated);
@@ -106,14 +112,17 @@ impl Diagnoser {
             self.congestion_end_time = now + DRAIN_TIME;
         } else if heartbeat_interval * self.isolated_count > MAX_ISOLATED_CONGESTION {
             self.congestion_end_time = now;
-        } else if needs_cause && self.is_explained_by_load(symptoms) {
+        } else if needs_cause && self.is_explained_by_load(symptoms.has_marginal_neighbor) {
             self.congestion_end_time = now + DRAIN_TIME;
         }
         if now < self.congestion_end_time {
             (self.hold_count, self.diagnosis) = (0, Diagnosis::Congestion);
         } else {
-            self.hold_count =
-                if is_isolated { HOLD_TICK_COUNT } else { self.hold_count.saturating_sub(1) };
+            self.hold_count = if is_impaired && is_isolated {
+                HOLD_TICK_COUNT
+            } else {
+                self.hold_count.saturating_sub(1)
+            };
             self.diagnosis = self.diagnose_fault();
         }
         self.diagnosis
@@ -140,15 +149,66 @@ impl Diagnoser {
                 || self.traffic.has_fallen(self.probation_rate))
     }
 
-    fn is_explained_by_load(&self, symptoms: &Symptoms) -> bool {
-        let &Symptoms { delayed_count, has_marginal_neighbor, .. } = symptoms;
+    fn is_explained_by_load(&self, has_marginal_neighbor: bool) -> bool {
         // Two congested neighbors must not prolong each other's congestion.
         let is_joining = has_marginal_neighbor && self.diagnosis == Diagnosis::Healthy;
-        let earlier_ticks = self.queue_ticks.unbounded_shr(delayed_count) as u16;
-        let is_gradual = delayed_count > 0 && earlier_ticks.count_ones() >= GRADUAL_TICK_COUNT;
+        let earlier_ticks = self.queue_ticks.unbounded_shr(self.slow_count) as u16;
+        let is_gradual = self.slow_count > 0 && earlier_ticks.count_ones() >= GRADUAL_TICK_COUNT;
         self.traffic.is_heavy()
             && (is_joining
                 || is_gradual
-                || self.traffic.has_risen(self.options.heartbeat_interval * delayed_count))
+                || self.traffic.has_risen(self.options.heartbeat_interval * self.slow_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tick's round trip in microseconds, whether the links count as impaired, and its bytes.
+    type Tick = (Option<u64>, bool, u64);
+
+    const HEAVY_LENGTH: u64 = 100_000;
+
+    /// Returns the diagnosis after a second of heavy, prompt traffic and then `ticks`.
+    fn diagnose_ticks(ticks: &[Tick]) -> Diagnosis {
+        let options = DetectorOptions::default();
+        let (mut diagnoser, mut now, mut total) = (Diagnoser::new(options), Time::ZERO, 0);
+        for &(round_trip_us, is_impaired, length) in
+            [(Some(100), false, HEAVY_LENGTH); 70].iter().chain(ticks)
+        {
+            (now, total) = (now + options.heartbeat_interval, total + length);
+            let symptoms = Symptoms {
+                total_lengths: [total; 2],
+                round_trip: round_trip_us.map(Duration::from_micros),
+                has_margin: true,
+                is_impaired,
+                has_only_slow_neighbors: false,
+                has_marginal_neighbor: false,
+            };
+            diagnoser.handle_tick(now, &symptoms);
+        }
+        diagnoser.diagnosis
+    }
+
+    #[test]
+    fn finds_a_fault_in_a_sudden_delay_whose_evidence_is_interrupted() {
+        let slow_ticks = [(Some(8000), false, HEAVY_LENGTH); 4];
+        let last_ticks = [(None, false, HEAVY_LENGTH), (Some(8000), true, HEAVY_LENGTH)];
+
+        assert_eq!(
+            diagnose_ticks(&[&slow_ticks[..], &last_ticks].concat()),
+            Diagnosis::ProbableFault
+        );
+    }
+
+    #[test]
+    fn finds_congestion_in_a_gradual_delay_or_after_a_rise_of_the_traffic() {
+        let gradual_ticks = [1400, 1800, 2200, 2600, 3000, 3400]
+            .map(|round_trip_us| (Some(round_trip_us), round_trip_us == 3400, HEAVY_LENGTH));
+        let rising_ticks = [false, false, true].map(|it| (Some(8000), it, HEAVY_LENGTH * 3 / 2));
+
+        assert_eq!(diagnose_ticks(&gradual_ticks), Diagnosis::Congestion);
+        assert_eq!(diagnose_ticks(&rising_ticks), Diagnosis::Congestion);
     }
 }

@@ -101,8 +101,7 @@ impl SpeedEstimator {
         self.update_warning(peers, has_margin);
         let symptoms = Symptoms {
             total_lengths: peers.state.system.get_network().get_traffic_meter().get_total_lengths(),
-            round_trip,
-            delayed_count: self.delayed_count,
+            round_trip: (link_count > 0).then_some(round_trip),
             has_margin,
             is_impaired,
             has_only_slow_neighbors: peers.iterate_neighbor_speeds().min() > Some(LinkSpeed::Fast),
