@@ -169,6 +169,6 @@ impl Member {
 
     /// Returns the `message_number` of the oldest request in flight.
     pub fn find_oldest_message_number(&self) -> Option<u32> {
-        Some(self.adapter.as_ref()?.labels.get_oldest()?.message_number)
+        self.adapter.as_ref()?.labels.find_oldest_message_number()
     }
 }

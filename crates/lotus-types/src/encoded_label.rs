@@ -98,13 +98,16 @@ fn take_flag(input: &mut &[u8]) -> Option<bool> {
 #[inline(always)]
 fn take_request_start(input: &mut &[u8]) -> Option<(RequestKind, u32, Option<Side>)> {
     let kind = match **input {
-        [0, ..] => input
-            .split_off_first()
-            .and_then(|_| take_number(input))
-            .map(|it| RequestKind::New(Quantity(it))),
-        [1, ..] => input.split_off_first().map(|_| RequestKind::Cancel),
-        _ => take_value(input),
-    }?;
+        [0, ref rest @ ..] => {
+            *input = rest;
+            RequestKind::New(Quantity(take_number(input)?))
+        }
+        [1, ref rest @ ..] => {
+            *input = rest;
+            RequestKind::Cancel
+        }
+        _ => take_value(input)?,
+    };
     let message_number = take_number(input)?;
     let side = match **input {
         [1, side @ 0..=1, ref rest @ ..] => {

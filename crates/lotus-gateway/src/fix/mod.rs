@@ -292,6 +292,7 @@ impl Gateway {
             member.prefetch_partition(partition);
             prefetch(&*session.connection);
             open.1.prefetch_partition(partition);
+            member.attachments[usize::from(partition.0)].queue.in_flight.front().map(prefetch);
         }
     }
 }

@@ -12,8 +12,8 @@ const MAX_IDLE_CAPACITY: usize = 256;
 pub(crate) struct PendingLabels {
     /// A request that was inserted while there was no other.
     oldest: Option<(RequestId, EncodedRequestLabel)>,
-    /// In order of id. A removed entry stays as `None`, but not at either end.
-    others: VecDeque<(RequestId, Option<Box<EncodedRequestLabel>>)>,
+    /// The ids in order, with their `message_number` and label. A removed entry stays as `None`, but not at either end.
+    others: VecDeque<(RequestId, u32, Option<Box<EncodedRequestLabel>>)>,
     /// The number of those entries.
     removed_count: usize,
     /// Recently used allocations, which unlike new ones are in the cache.
@@ -29,36 +29,36 @@ impl PendingLabels {
             self.oldest = Some((request_id, label));
         } else if let Some(mut spare) = self.spare_boxes.pop() {
             *spare = label;
-            self.others.push_back((request_id, Some(spare)));
+            self.others.push_back((request_id, label.message_number, Some(spare)));
         } else {
-            self.others.push_back((request_id, Some(Box::new(label))));
+            self.others.push_back((request_id, label.message_number, Some(Box::new(label))));
         }
     }
 
     fn find_index(&self, request_id: RequestId) -> Option<usize> {
         let start = self.others.partition_point(|entry| entry.0 < request_id);
         let mut entries = self.others.range(start..).take_while(|entry| entry.0 == request_id);
-        entries.position(|entry| entry.1.is_some()).map(|offset| start + offset)
+        entries.position(|entry| entry.2.is_some()).map(|offset| start + offset)
     }
 
     pub fn get(&self, request_id: RequestId) -> Option<&EncodedRequestLabel> {
         match (&self.oldest, self.others.back()) {
             (Some((id, label)), _) if *id == request_id => Some(label),
-            (_, Some((id, Some(label)))) if *id == request_id => Some(label),
-            _ => self.others[self.find_index(request_id)?].1.as_deref(),
+            (_, Some((id, _, Some(label)))) if *id == request_id => Some(label),
+            _ => self.others[self.find_index(request_id)?].2.as_deref(),
         }
     }
 
-    pub fn get_oldest(&self) -> Option<&EncodedRequestLabel> {
-        let oldest = self.oldest.as_ref().map(|(_, label)| label);
-        oldest.or_else(|| self.others.front()?.1.as_deref())
+    pub fn find_oldest_message_number(&self) -> Option<u32> {
+        let number = self.oldest.as_ref().map(|(_, label)| label.message_number);
+        number.or_else(|| self.others.front().map(|entry| entry.1))
     }
 
     pub fn remove(&mut self, request_id: RequestId) {
         if self.oldest.as_ref().is_some_and(|(id, _)| *id == request_id) {
             self.oldest = None;
         } else if let Some(index) = self.find_index(request_id)
-            && let Some(label) = self.others[index].1.take()
+            && let Some(label) = self.others[index].2.take()
         {
             self.spare_boxes.extend((self.spare_boxes.len() < MAX_SPARE_COUNT).then_some(label));
             self.removed_count += 1;
@@ -67,14 +67,14 @@ impl PendingLabels {
     }
 
     fn drop_removed_entries(&mut self) {
-        while self.others.pop_front_if(|entry| entry.1.is_none()).is_some()
-            || self.others.pop_back_if(|entry| entry.1.is_none()).is_some()
+        while self.others.pop_front_if(|entry| entry.2.is_none()).is_some()
+            || self.others.pop_back_if(|entry| entry.2.is_none()).is_some()
         {
             self.removed_count -= 1;
         }
         if self.removed_count > MAX_IDLE_CAPACITY.max(self.others.len() / 2) {
             lotus_types::charge_bytes(self.others.len() * size_of_val(&self.others[0]));
-            self.others.retain(|entry| entry.1.is_some());
+            self.others.retain(|entry| entry.2.is_some());
             self.removed_count = 0;
         } else if self.others.is_empty() && self.others.capacity() > MAX_IDLE_CAPACITY {
             self.others = VecDeque::new();
@@ -101,7 +101,7 @@ mod tests {
 
         [3, 3, 3, 4, 2, 1].into_iter().for_each(|id| labels.remove(RequestId(id)));
 
-        assert!(labels.get_oldest().is_none());
+        assert!(labels.find_oldest_message_number().is_none());
     }
 
     #[test]
@@ -132,7 +132,7 @@ mod tests {
                 assert!(labels.get(id).is_none());
             }
 
-            let oldest = labels.get_oldest().map(|it| it.message_number);
+            let oldest = labels.find_oldest_message_number();
             assert_eq!(oldest, expected.values().next().copied());
         }
     }

@@ -1,6 +1,8 @@
 //! The keys by which a chunk's index selects blocks.
 
-use lotus_types::{FirmId, OrderId, ReportKind, Sequence, SessionId, Symbol};
+use lotus_types::{
+    FirmId, MAX_CLIENT_ORDER_ID_LENGTH, OrderId, ReportKind, Sequence, SessionId, Symbol,
+};
 
 /// A hash. A collision makes a reader decode a block in vain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +51,16 @@ impl Key {
 
     /// Selects the answers to the FIX requests with this `ClOrdID`.
     pub fn from_request_name(name: impl AsRef<[u8]>) -> Self {
-        Self::compute(6, super::chunk_file::compute_checksum(0, name.as_ref()).into())
+        let (name, mut bytes) = (name.as_ref(), [0; 8 + MAX_CLIENT_ORDER_ID_LENGTH]);
+        // It is the checksum with the seed 0. Starting a digest would take longer than the name.
+        let checksum = match bytes.get_mut(..8 + name.len()) {
+            Some(bytes) => {
+                bytes[8..].copy_from_slice(name);
+                crc_fast::crc32_iscsi(bytes)
+            }
+            None => super::chunk_file::compute_checksum(0, name),
+        };
+        Self::compute(6, checksum.into())
     }
 }
 
@@ -70,5 +81,18 @@ pub(crate) fn get_order_ids(kind: &ReportKind) -> Option<[OrderId; 2]> {
         | ReportKind::Rejected { order_id, .. } => Some([order_id; 2]),
         ReportKind::TradeBroken(execution) => Some([execution.order_id; 2]),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_stored_key_of_a_request_name() {
+        for name in (0..50).map(|length| "n".repeat(length)) {
+            let checksum = super::super::chunk_file::compute_checksum(0, name.as_bytes());
+            assert!(Key::from_request_name(&name) == Key::compute(6, checksum.into()), "{name}");
+        }
     }
 }
