@@ -64,7 +64,7 @@ pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStr
 pub use group_counts::{GroupCounts, GroupNumbering};
 pub use itch::{ItchChannel, ItchFollower, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
-pub use output::{GatewayState, OutputSink, RoutedReport};
+pub use output::{GatewayState, OutputSink, RoutedReport, SpareLabels};
 pub use phase_counts::PhaseCounts;
 pub use protection::{
     FirmRisk, JobKey, JobOwner, ProtectionCommand, create_wildcard_index, get_wildcard_symbol,

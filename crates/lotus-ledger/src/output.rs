@@ -76,10 +76,13 @@ pub trait OutputSink {
     fn handle_report(&mut self, _report: &RoutedReport) {}
     /// Passes `report` to [`handle_report`](Self::handle_report) after `complete` has changed it. A
     /// sink that keeps reports overrides this, so that each is written once, at its final address.
-    /// `complete` replaces `labels`, so the sink may put an allocation there for it to reuse.
     #[inline(always)]
-    fn store_report(&mut self, mut report: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
-        complete(&mut report);
+    fn store_report(
+        &mut self,
+        mut report: RoutedReport,
+        complete: impl FnOnce(&mut RoutedReport, SpareLabels),
+    ) {
+        complete(&mut report, None);
         self.handle_report(&report);
     }
     /// The feed has a new message.
@@ -103,6 +106,9 @@ pub trait OutputSink {
     ) {
     }
 }
+
+/// The labels of a dropped report, whose allocation the next one can reuse.
+pub type SpareLabels = Option<Box<EncodedReportLabels>>;
 
 /// Discards all output.
 impl OutputSink for () {}

@@ -414,12 +414,12 @@ impl SessionTable {
         sink.store_report(
             routed,
             #[inline(always)]
-            |routed| {
+            |routed, spare_labels| {
                 if record.is_auxiliary {
                     self.exempt_orders.handle_report(record, symbol, &routed.report.kind);
                 }
                 self.id_history.handle_report(routed, self.labels.rules_version);
-                self.labels.handle_report(routed);
+                self.labels.handle_report(routed, spare_labels);
             },
         );
     }

@@ -221,14 +221,19 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_report(&mut self, routed: &RoutedReport) {
-        self.store_report(routed.clone(), |_| {});
+        self.store_report(routed.clone(), |_, _| {});
     }
 
     #[inline(always)]
-    fn store_report(&mut self, routed: RoutedReport, complete: impl FnOnce(&mut RoutedReport)) {
+    fn store_report(
+        &mut self,
+        routed: RoutedReport,
+        complete: impl FnOnce(&mut RoutedReport, lotus_ledger::SpareLabels),
+    ) {
         self.meter.handle_report(routed.session, &routed.report.kind);
-        let routed = self.reports.push_report(routed);
-        complete(routed);
+        let spare_labels = self.reports.take_oldest_labels();
+        let routed = self.reports.push(routed.position, routed);
+        complete(routed, spare_labels);
         if let Some(streams) = &mut self.streams {
             streams.send_report(routed);
         }

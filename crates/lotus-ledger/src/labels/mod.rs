@@ -8,7 +8,7 @@ pub(crate) use prefetch::LabelPrefetcher;
 
 use crate::session_filter::SessionFilter;
 use crate::versioned::RemovedIn;
-use crate::{RequestCommand, RoutedReport};
+use crate::{RequestCommand, RoutedReport, SpareLabels};
 use live_orders::LiveOrders;
 use lotus_types::{
     Action, EncodedOrderLabel, EncodedRequestLabel, OrderId, OrderLabel, OrderLabelFields,
@@ -138,19 +138,17 @@ impl LabelTable {
         })
     }
 
-    /// Follows a report's change to its order, and replaces its labels.
+    /// Follows a report's change to its order, and sets its labels.
     #[inline(always)]
-    pub fn handle_report(&mut self, routed: &mut RoutedReport) {
+    pub fn handle_report(&mut self, routed: &mut RoutedReport, spare_labels: SpareLabels) {
         let has_labels = self.session_filter.may_contain(routed.session);
         if has_labels || self.rules_version < 2 {
-            self.set_labels(routed);
-        } else if routed.labels.is_some() {
-            routed.labels = None;
+            self.set_labels(routed, spare_labels);
         }
     }
 
     #[inline(never)]
-    fn set_labels(&mut self, routed: &mut RoutedReport) {
+    fn set_labels(&mut self, routed: &mut RoutedReport, spare_labels: SpareLabels) {
         let (session, report) = (routed.session, &routed.report);
         lotus_types::charge_reductions(2 * usize::from(self.session_filter.may_contain(session)));
         let is_outcome = self
@@ -211,13 +209,9 @@ impl LabelTable {
                 );
             }
         }
-        match has_labels {
-            true => routed.labels.get_or_insert_default().set_parts(
-                request,
-                order.as_ref(),
-                details.as_ref(),
-            ),
-            false => routed.labels = None,
+        if has_labels {
+            let labels = routed.labels.insert(spare_labels.unwrap_or_default());
+            labels.set_parts(request, order.as_ref(), details.as_ref());
         }
         if is_outcome {
             self.request = None;

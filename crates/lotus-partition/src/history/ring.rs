@@ -1,6 +1,6 @@
 //! The most recent items of a numbered stream.
 
-use lotus_ledger::RoutedReport;
+use lotus_ledger::{RoutedReport, SpareLabels};
 use std::ops::Range;
 
 const PREFETCH_DISTANCE: u64 = 4;
@@ -83,18 +83,16 @@ impl<T: Clone> Ring<T> {
 }
 
 impl Ring<RoutedReport> {
-    /// Appends `report` with the labels of the report that it drops, which the caller must replace.
+    /// Takes the labels of the report that the next push drops.
     /// Reusing their allocation saves a cache miss to free it, and another to allocate the next.
     #[inline(always)]
-    pub(crate) fn push_report(&mut self, report: RoutedReport) -> &mut RoutedReport {
-        let later_index = self.get_slot_index(report.position.wrapping_add(PREFETCH_DISTANCE / 2));
+    pub(crate) fn take_oldest_labels(&mut self) -> SpareLabels {
+        let later_index = self.get_slot_index(self.next_number.wrapping_add(PREFETCH_DISTANCE / 2));
         self.slots[later_index]
             .as_ref()
             .and_then(|it| it.labels.as_deref())
             .map(lotus_types::prefetch);
-        let index = self.get_slot_index(report.position);
-        let labels = self.slots[index].as_mut().and_then(|oldest| oldest.labels.take());
-        self.push(report.position, RoutedReport { labels, ..report })
+        self.slots[self.get_slot_index(self.next_number)].as_mut()?.labels.take()
     }
 }
 
