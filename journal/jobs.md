@@ -43,6 +43,33 @@ Only an uncross trades without a request, so from rules version 5 the other comm
 a job selects one of its orders, and the leader repeats it. For a large book, a job first takes one step, or a firm could postpone an auction for ever with mass cancels that select nothing. An
 auction that is still open when the day ends has a deadline, so it does complete the jobs.
 
+## Pace
+
+With 500,000 instruments and 2 million quotes in 12 partitions, on three nodes that shared four CPUs with other work. The figures are the p99 of another firm's cancels, in ms, from single runs.
+
+| Change | `halt --all` | First default credit limit |
+|---|---|---|
+| Jobs, with a step each millisecond and three in flight | 68 to 85 | 597 to 944 |
+| The interval grows while a step holds its partition for over 1 ms | 48 | 671 |
+| A step names the jobs that the leader has indexed | | 45 |
+
+An operator's command starts a job in every partition, so a thread had twelve times the work of one mass cancel, and each partition's cancels waited behind three slow steps.
+
+The long waits of the credit limit were a defect of the first jobs too. A step gave a *number* of jobs their turn, but the steps in flight, or a new job, changed whose turn it was. That job then indexed all of its orders inside the step.
+
+On 32 cores that ran nothing else, the slowest cancel took 5.1 ms without a command, and:
+
+| Command | Its duration, s | Slowest cancel, ms |
+|---|---|---|
+| `halt --all` | 2.4 | 8.8 |
+| `resume --all` | 0.7 | 4.3 |
+| `mass-cancel --all` | 1.4 | 6.6 |
+| `end-day`, with empty books | 0.3 | 24 |
+| The first `max_traded_notional` | | 84, and 26 at the p99 |
+
+The last two miss 10 ms. The end of the day has its [boundary](bugs/day_boundary_delays_cancels.md). Under the credit limit no activation was long in reductions, but on the shared CPUs some took 19 to 64 ms, and a quarter of the samples were in the
+kernel, growing the heap: each quote gets an entry in the exposure and a group in the index of the owners, on every replica at once.
+
 ## The outcome after a login or a fence
 
 | Option | Verdict |
