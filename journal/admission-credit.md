@@ -143,9 +143,42 @@ An episode of the hot instrument now lasts about 8 ms instead of 60. Some of the
 in flight, and the mean settles at twice 90% of the target. The simulator has two firms and could not show that. One run with the bound and the target 18% lower had the predicted mean of 4.1 ms and 22.6% on time.
 The bound is now 70%, which gives about the same product. That value is not timed. In the model with 36 credits of 16 firms, it has all of the capacity on time, and 90% had 95%.
 
+## Credits that share a bottleneck
+
+A log of every round in the simulator showed why cancels stayed late. Three nodes have one thread each, a capacity of 240,000 requests/s, and a partition each.
+A request to the local leader has two hops less. At twice the capacity its credit ended, at a mean of 4 ms, while the two others fell to 5 orders and still took 5.9 ms.
+One gateway had 16,100 reports from its own partition, and 700 and 900 from the others. The falling target reinforced that: the credit that refused least had the highest target.
+
+Each variant is added to the one above. The figures are the thousands of requests on time in each second, and the cancels' p99 in ms, from 80 ms after the onset. These runs are chaotic: a change of 0.3 ms means nothing.
+
+| Variant | Twice the capacity | Three times | Five threads, 900,000/s |
+|---|---|---|---|
+| Before | 201, 6.1 | 137, 5.7 | |
+| A rising latency starts a limit at once. Alone, it only lets the local credit win sooner | 194, 7.1 | 139, 5.5 | |
+| **A credit for the whole gateway**, while its input waits for over a tenth of the deadline | 189, 5.5 | 102, 4.5 | |
+| The target falls no lower than 50%; an order that expires at the leader counts as two deadlines; a limit grows only while it is reached | 186, 5.6 | 129, 6.5 | 665, 5.1 |
+| **The target is constant once half of the orders are refused**, so an equal division is stable | 182, 4.8 | 124, 4.9 | 673, 5.2 |
+| All credits of a gateway use its share of refusals, also unlimited ones | 182, 4.9 | 122, 4.9 | 654, 4.7 |
+| An unlimited credit estimates the latest order's latency from its load | 184, 4.9 | 121, 4.8 | 659, 4.4 |
+
+The last row shortens the onset. At twice the capacity, the cancels' p99 from 40 to 80 ms is 4.9 ms instead of 14.3. Without the row above it, its gentler first cut let one gateway win again (195, 6.2).
+The refusals themselves take 30% of the simulated threads at three times the capacity. A real refusal is cheaper.
+
+| Not adopted | Why |
+|---|---|
+| The lower bound of a limit allows for the firms that exceed it | No gain beside the gateway's credit |
+| A limited gateway refuses orders that have waited for 30 or 50% of the deadline | No gain in any of the loads |
+| The first cut is at least a half | The onset gains little, and a slight overload would lose much |
+| A limit starts at 80 or 85% of the deadline | The onset is 3 ms shorter, and the steady state worse |
+| A limit grows by at most a quarter in a round | A throttled disk refused 17 to 23% of the light firms' orders instead of 22 to 29%. But a firm that sends batches would [recover slowly](bugs/busy_window_recovers_slowly.md) again |
+| The leader tells every gateway the others' share of refusals | Not built. It needs new messages, and the constant target has the same effect in a heavy overload |
+
+On real processes, the gateway's credit and the lower bound of 50% changed `goodput` from a mean of about 4.5 ms to 3.3 ms. In the median interval of 10 ms, 0.6% of the admitted requests were late instead of about 30%.
+The same share of the offered ones, 19 to 21%, was on time. A bound of 60% had 23% on time, and 28% of the admitted ones late. One run each, on a busy host.
+
 ## What remains
 
-- At three times the capacity, the cancels' p99 is 11 to 19 ms, and the first 50 ms of an overload are late.
+- The first 30 to 40 ms of an overload are late. The orders that were admitted meanwhile are canceled at the offered rate, which alone can exceed the capacity.
 - A mass quote counts as one request, whatever its entries, and does not count towards a flood.
 - [FIX](fix-path.md) saturates long before the native protocol. TLS held 1 million/s with four threads at a p99 of 4.5 ms,
   and 1.5 million/s with seven at 7.9 ms. Changing ids at 1.5 million/s gave 6.7 ms. One run each.

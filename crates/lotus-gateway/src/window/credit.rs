@@ -18,11 +18,11 @@ const MIN_LIMIT: u32 = 4;
 const LIGHT_LOAD: u32 = 32;
 /// The other firms may exceed a flood's limit by this many.
 const FLOOD_RESERVE: u32 = 256;
-/// The target for the mean latency, in percent of the order deadline. That of orders falls by 4/7 of
-/// the share of refused ones: a low target would keep refusing a load that the path can carry.
-const ORDER_PERCENT: u64 = 90;
-/// It falls no lower than this.
-const MIN_ORDER_PERCENT: u64 = 50;
+/// The target for the mean latency of orders, in percent of the order deadline, and the percentages
+/// of refused ones between which it falls. A low target would keep refusing a load that the path can
+/// carry. Beyond the range it is constant, or a credit that has had more would keep taking more.
+const ORDER_PERCENTS: [u64; 2] = [90, 50];
+const REFUSED_PERCENTS: [u64; 2] = [15, 50];
 /// The target during a flood, which leaves room for the other firms' bursts.
 const FLOOD_PERCENT: u64 = 25;
 /// A flood is limited from this mean latency on, and any other load from the deadline. The target of
@@ -35,6 +35,9 @@ const FLOOD_START_CUT_PERCENT: u64 = 20;
 const START_DELAY_PERCENT: u64 = 200;
 /// It starts at once when the latency has reached this percentage of the first that was too high.
 const START_RISE_PERCENT: u64 = 115;
+/// From this mean latency on, an unlimited credit estimates that of its latest request from its load.
+/// The responses show a growing queue only as it was when they entered it.
+const ESTIMATE_PERCENT: u64 = 50;
 /// An order that has expired counts with at least this latency, in percent of the deadline.
 const EXPIRED_PERCENT: u64 = 200;
 /// A target rises by this at [`MIN_LIMIT`], and by less as the limit grows. Among the credits that
@@ -50,7 +53,8 @@ const SATURATED_INPUT_PERCENT: u64 = 10;
 const THROUGHPUT_PERCENT: u64 = 70;
 /// The rounds over which that throughput is averaged.
 const THROUGHPUT_ROUND_COUNT: u64 = 8;
-/// A limit ends after this many order deadlines in which it has not fallen or been reached.
+/// A limit ends after this many order deadlines in which it has not fallen or been reached, and no
+/// order has expired.
 const EXPIRY_DEADLINE_COUNT: u32 = 4;
 
 /// What the other credits and the pings show at the end of a round.
@@ -59,6 +63,9 @@ pub(super) struct Conditions {
     /// deadline lower the limit. With `None`, only the gateway's own queue does.
     pub ping_delay: Option<Duration>,
     pub is_flood: bool,
+    /// The share of its orders that the gateway refuses. A credit that refuses none of its own must
+    /// lower its target too, or it would keep the others above theirs.
+    pub refused_percent: u64,
     /// Whether another credit yields first, so that this one aims at no less than the deadline.
     pub has_precedence: bool,
     /// Whether other requests cause most of the load, so that the limit neither starts nor falls.
@@ -147,6 +154,20 @@ impl Credit {
         self.limit.get() != UNLIMITED
     }
 
+    /// Returns whether the load is near the limit.
+    pub fn is_binding(&self) -> bool {
+        self.load.get() >= self.limit.get() / 4 * 3
+    }
+
+    pub fn get_refused_percent(&self) -> u64 {
+        self.refused_percent.get()
+    }
+
+    #[inline]
+    pub fn count_refusal(&self) {
+        self.round.refused_count.update(|count| count.saturating_add(1));
+    }
+
     /// Returns whether a firm that has `firm_load` requests in flight may send another.
     /// `is_beside_flood` tells whether another firm floods the path.
     #[inline]
@@ -170,7 +191,9 @@ impl Credit {
                     && excess_count < limit.max(LIGHT_LOAD)
             }
         };
-        self.round.refused_count.update(|count| count.saturating_add(u32::from(!has_share)));
+        if !has_share {
+            self.count_refusal();
+        }
         has_share
     }
 
@@ -218,7 +241,7 @@ impl Credit {
             can_end_round = latency_ns >= self.scale_deadline(100);
             latency_ns = latency_ns.max(self.scale_deadline(EXPIRED_PERCENT));
         }
-        if self.is_reached.take() {
+        if self.is_reached.take() || !response.has_report {
             self.set_limit(self.limit.get(), now);
         }
         let input_delay_ns = match response.send_time {
@@ -244,16 +267,20 @@ impl Credit {
 
     /// Returns the mean latency that the credit aims at, in percent of the order deadline.
     fn compute_target(&self, conditions: &Conditions) -> u64 {
-        let limit = self.limit.get();
-        let extra_percent = SMALL_LIMIT_PERCENT / u64::from(limit / MIN_LIMIT).isqrt();
-        let refused_percent = self.refused_percent.get();
-        match (limit == UNLIMITED || conditions.has_precedence, conditions.is_flood) {
-            (true, false) => 100,
-            (true, true) => FLOOD_START_PERCENT,
-            (false, false) => {
-                (ORDER_PERCENT - refused_percent * 4 / 7).max(MIN_ORDER_PERCENT) + extra_percent
+        let ([max_target, min_target], [min_refused, max_refused]) =
+            (ORDER_PERCENTS, REFUSED_PERCENTS);
+        let is_overloaded = self.is_limited() || conditions.refused_percent > min_refused;
+        let refused_percent = self.refused_percent.get().max(conditions.refused_percent);
+        let step_count = refused_percent.clamp(min_refused, max_refused) - min_refused;
+        let extra_percent = SMALL_LIMIT_PERCENT / u64::from(self.limit.get() / MIN_LIMIT).isqrt();
+        match (is_overloaded && !conditions.has_precedence, conditions.is_flood) {
+            (false, false) => 100,
+            (false, true) => FLOOD_START_PERCENT,
+            (true, false) => {
+                max_target - (max_target - min_target) * step_count / (max_refused - min_refused)
+                    + extra_percent
             }
-            (false, true) => FLOOD_PERCENT + extra_percent,
+            (true, true) => FLOOD_PERCENT + extra_percent,
         }
     }
 
@@ -262,6 +289,7 @@ impl Credit {
         if now > self.round.start_time.get() + self.deadline * EXPIRY_DEADLINE_COUNT {
             // The load has paused, or the path has stalled again.
             self.first_slow_round.set(None);
+            self.refused_percent.set(0);
         }
         self.round.end_time.set(now + self.deadline / 4);
     }
@@ -269,7 +297,8 @@ impl Credit {
     #[inline(never)]
     fn finish_round(&self, now: Time, last_latency_ns: u64, conditions: &Conditions) {
         let round = &self.round;
-        self.update_throughput(now - round.start_time.replace(now));
+        let duration = now - round.start_time.replace(now);
+        self.update_throughput(duration);
         if now >= self.expiry_time.get() {
             self.limit.set(UNLIMITED);
         }
@@ -290,7 +319,15 @@ impl Credit {
             Some(_) if latency_ns > self.scale_deadline(100) => 0,
             Some(delay) => divide(QUEUE_DELAY_PERCENT, delay.as_nanos() as u64 + input_delay_ns),
         };
-        let percent = divide(target_percent, latency_ns).max(min_percent);
+        let mut estimate_ns = latency_ns;
+        if !self.is_limited()
+            && !conditions.has_precedence
+            && latency_ns > self.scale_deadline(ESTIMATE_PERCENT)
+        {
+            let interval_ns = duration.min(self.deadline * 2).as_nanos() as u64 / response_count;
+            estimate_ns = latency_ns.max(input_delay_ns + interval_ns * u64::from(self.load.get()));
+        }
+        let percent = divide(target_percent, estimate_ns).max(min_percent);
         let (limit, peak_load) = (self.limit.get(), round.peak_load.replace(self.load.get()));
         let scale = |load: u32, percent: u64| u32::try_from(u64::from(load) * percent / 100);
         let is_slow =
@@ -309,7 +346,7 @@ impl Credit {
             };
             let limit = scale(limit.min(peak_load), percent).unwrap_or(limit);
             self.set_limit(limit.max(min_limit).max(MIN_LIMIT), now);
-        } else if percent >= 100 {
+        } else if percent >= 100 && peak_load >= limit {
             // A quarter of the step, because other credits take theirs.
             let limit = scale(limit, (300 + percent.min(500)) / 4).unwrap_or(UNLIMITED);
             self.limit.set(limit.saturating_add(limit.isqrt() / 2));

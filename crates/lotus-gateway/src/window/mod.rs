@@ -80,6 +80,7 @@ impl PartitionCredits {
             self.gateway_credit.record_response(response, || Conditions {
                 ping_delay: None,
                 is_flood: false,
+                refused_percent: self.gateway_credit.get_refused_percent(),
                 has_precedence: false,
                 is_minor_load: false,
             });
@@ -93,8 +94,12 @@ impl PartitionCredits {
         Conditions {
             ping_delay: Some(self.probe.get_queue_delay()),
             is_flood,
+            refused_percent: match kind {
+                Kind::Order if !is_flood => self.gateway_credit.get_refused_percent(),
+                _ => 0,
+            },
             has_precedence: match kind {
-                Kind::Order => !is_flood && self.gateway_credit.is_limited(),
+                Kind::Order => !is_flood && self.gateway_credit.is_binding(),
                 Kind::Cancel => true,
                 Kind::Status => false,
             },
@@ -185,6 +190,9 @@ impl FirmWindows {
                 || credit.has_room(load, now, is_beside_flood)
         };
         if !window.has_room(kind, load) || !has_credit() {
+            if kind == Kind::Order && probe.dominant_firm.get().is_none() {
+                gateway_credit.count_refusal();
+            }
             return None;
         }
         if kind == Kind::Order {

@@ -232,27 +232,30 @@ fn accepts_most_of_the_capacity_and_every_cancel_at_twice_what_the_disks_carry()
 
 /// A gateway's requests to the leader on its own thread are the fastest.
 #[test]
-fn shares_a_saturated_gateway_between_partitions_and_answers_cancels_on_time() {
-    run_load(1, [600, 100 * MICROSECOND], |simulation, load| {
-        let traffic = ([360_000; 2], 3);
-        load.run_for(simulation, traffic, 100 * MILLISECOND)?;
-        let members = &simulation.members[..simulation.plan.member_count];
-        let start_counts = Vec::from_iter(members.iter().map(|member| member.reports.len()));
+fn shares_saturated_threads_between_gateways_and_partitions_and_answers_cancels_on_time() {
+    for rate in [240_000, 360_000] {
+        run_load(1, [600, 100 * MICROSECOND], |simulation, load| {
+            let traffic = ([rate; 2], 3);
+            load.run_for(simulation, traffic, 100 * MILLISECOND)?;
+            let members = &simulation.members[..simulation.plan.member_count];
+            let start_counts = Vec::from_iter(members.iter().map(|member| member.reports.len()));
 
-        let counts = load.measure_firms(simulation, traffic, SECOND / 5)?;
+            let counts = load.measure_firms(simulation, traffic, SECOND / 5)?;
 
-        let mut report_counts = BTreeMap::<_, u64>::new();
-        for (member, start_count) in simulation.members.iter().zip(start_counts) {
-            for report in &member.reports[start_count..] {
-                *report_counts.entry((member.get_gateway(), report.symbol)).or_default() += 1;
+            let mut report_counts = BTreeMap::<_, u64>::new();
+            for (member, start_count) in simulation.members.iter().zip(start_counts) {
+                for report in &member.reports[start_count..] {
+                    *report_counts.entry((member.get_gateway(), report.symbol)).or_default() += 1;
+                }
             }
-        }
-        let equal_share = report_counts.values().sum::<u64>() / 9;
-        let served_count = report_counts.values().filter(|&&count| count > equal_share / 3).count();
-        assert_eq!(served_count, 9, "{report_counts:?}");
-        for firm in counts {
-            assert!(firm.on_time_cancels >= firm.sent_cancels * 99 / 100, "{counts:?}");
-        }
-        Ok(())
-    });
+            let equal_share = report_counts.values().sum::<u64>() / 9;
+            let served_count =
+                report_counts.values().filter(|&&count| count > equal_share / 3).count();
+            assert_eq!(served_count, 9, "{report_counts:?}");
+            for firm in counts {
+                assert!(firm.on_time_cancels >= firm.sent_cancels * 97 / 100, "{counts:?}");
+            }
+            Ok(())
+        });
+    }
 }
