@@ -131,11 +131,6 @@ impl Cursor {
         self.ticket.as_ref().is_some_and(|ticket| matches!(ticket.get_output(), Ok(None)))
     }
 
-    /// Returns whether it awaits or holds recomputed messages.
-    pub fn has_task(&self) -> bool {
-        self.ticket.is_some()
-    }
-
     /// Returns the session of `day`, or for 0 the current one, unless the replica has not reached
     /// it or does not publish this encoding.
     pub fn find_session(&self, day: u32) -> Option<Session> {
@@ -266,8 +261,13 @@ impl Cursor {
         let query =
             MessageQuery::new(self.encoding, positions, memory_position, self.needs_exact_task);
         let (query, waker) = (Query::Messages(query), (*self.waker).clone());
-        self.ticket =
-            Some(self.server.history.request_result(self.channel.id, query, account, waker));
+        self.ticket = Some(self.server.history.request_result(
+            self.channel.id,
+            query,
+            account,
+            waker,
+            self.server.system.get_time(),
+        ));
     }
 }
 

@@ -53,6 +53,7 @@ impl MessageLog {
         for message in messages {
             log.append_message(|output| encode(message, output));
         }
+        log.chunks.iter_mut().for_each(|chunk| chunk.bytes.shrink_to_fit());
         log
     }
 

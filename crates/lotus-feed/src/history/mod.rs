@@ -152,7 +152,7 @@ fn compute_output(
                 ),
                 Encoding::Itch => MessageLog::from_messages(
                     position,
-                    history.find_itch_messages(channel, positions)?,
+                    history.find_itch_messages(channel, position..u64::MAX)?,
                     |message, output| message.encode(output),
                 ),
                 Encoding::DropCopy(firm) => {
@@ -199,11 +199,12 @@ impl HistoryService {
         query: Query,
         account: Account,
         waker: Waker,
+        now: Time,
     ) -> Ticket {
         self.process.wake();
         // The result may be ready.
         waker.wake();
-        self.tasks.borrow_mut().request_result(partition, query, account, waker)
+        self.tasks.borrow_mut().request_result(partition, query, account, waker, now)
     }
 
     /// Wakes the process if the scheduler has answered a request.

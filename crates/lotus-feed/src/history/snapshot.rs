@@ -135,7 +135,13 @@ impl SnapshotReader {
     pub fn new(server: &FeedServer, request: SnapshotRequest, firm: FirmId, waker: Waker) -> Self {
         let SnapshotRequest { partition, format, symbol, time } = request;
         let query = Query::Snapshot { format, time };
-        let ticket = server.history.request_result(partition, query, Some(firm), waker);
+        let ticket = server.history.request_result(
+            partition,
+            query,
+            Some(firm),
+            waker,
+            server.system.get_time(),
+        );
         Self { partition, ticket, symbol, unsent_indexes: None }
     }
 

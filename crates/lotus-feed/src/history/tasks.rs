@@ -141,6 +141,7 @@ impl Tasks {
         query: Query,
         account: Account,
         waker: Waker,
+        now: Time,
     ) -> Ticket {
         let mut tasks = self.tasks.iter();
         let shared = tasks.find(|task| task.partition == partition && task.can_answer(query));
@@ -159,6 +160,8 @@ impl Tasks {
             };
             self.tasks.push_mut(Rc::new(task)).clone()
         });
+        // A reader may drop its ticket at once, and ask again for its next messages.
+        task.expiry_time.set(now + RESULT_TIMEOUT);
         let reader = Rc::new(Reader { account, waker });
         let mut readers = task.readers.borrow_mut();
         readers.retain(|reader| reader.strong_count() > 0);
@@ -241,6 +244,16 @@ impl Tasks {
         }
         task.expiry_time.set(now + RESULT_TIMEOUT);
         task.set_result(result, byte_count);
+        // The result can be longer than its query. These readers ask again, and then share it.
+        for other in self.tasks.iter().filter(|other| other.partition == task.partition) {
+            let is_queued = matches!(*other.state.borrow(), State::Queued);
+            if is_queued
+                && matches!(other.query, Query::Messages(_))
+                && task.can_answer(other.query)
+            {
+                other.set_result(Err(Failure::Evicted), 0);
+            }
+        }
     }
 
     /// Fails the queued and the running tasks.
@@ -269,7 +282,13 @@ mod tests {
 
     fn request_snapshot(tasks: &mut Tasks, partition: u16, firm: u32, time: u64) -> Ticket {
         let query = Query::Snapshot { format: SnapshotFormat::Native, time: Time(time) };
-        tasks.request_result(PartitionId(partition), query, Some(FirmId(firm)), Waker::noop())
+        tasks.request_result(
+            PartitionId(partition),
+            query,
+            Some(FirmId(firm)),
+            Waker::noop(),
+            Time(time),
+        )
     }
 
     /// Runs the next task, and returns its partition.

@@ -22,6 +22,8 @@ const SESSION_END_DURATION: Duration = Duration::from_secs(1);
 const SESSION_END_INTERVAL: Duration = Duration::from_millis(100);
 /// A sender that is not current keeps its position for this long, which covers an election.
 const MAX_INTERRUPTION: Duration = Duration::from_secs(1);
+/// A sender that has not caught up after this long is slower than its channel, and skips its backlog.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(60);
 /// Once a turn has queued this many datagrams, each channel adds only one packet.
 const DATAGRAMS_PER_TURN: usize = 16;
 
@@ -68,6 +70,8 @@ pub(super) struct LineSender {
     heartbeat_interval: Duration,
     next_heartbeat_time: Time,
     last_current_time: Option<Time>,
+    /// When it first needed a message that had left memory, until it has caught up.
+    backlog_start_time: Option<Time>,
     /// The packet that ended the previous session, and until when it is repeated.
     session_end: (Vec<u8>, Time),
 }
@@ -81,6 +85,7 @@ impl LineSender {
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
             next_heartbeat_time: Time::ZERO,
             last_current_time: None,
+            backlog_start_time: None,
             session_end: (Vec::new(), Time::ZERO),
         }
     }
@@ -120,9 +125,15 @@ impl LineSender {
             } else if now >= self.next_heartbeat_time {
                 self.send_heartbeat(endpoint, now);
             }
+            self.backlog_start_time.take_if(|_| self.cursor.position >= session.live_position);
             match wait {
                 Wait::Wakeup => return self.next_heartbeat_time,
-                // A line is live. Receivers ask for what has left memory.
+                Wait::History
+                    if now < *self.backlog_start_time.get_or_insert(now) + MAX_BACKLOG_DURATION =>
+                {
+                    self.cursor.request_history(None)
+                }
+                // Receivers ask another replica for what this one cannot send.
                 Wait::History | Wait::Unavailable | Wait::Expired | Wait::Forked(_) => {
                     self.skip_backlog(now)
                 }
@@ -145,6 +156,7 @@ impl LineSender {
     }
 
     fn skip_backlog(&mut self, now: Time) {
+        self.backlog_start_time = None;
         if let Some(session) = self.cursor.find_session(0) {
             if ![0, session.name.day].contains(&self.day)
                 && let Some(ended_session) = self.cursor.find_session(self.day)

@@ -16,60 +16,51 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-const MAX_RECOVERY_COUNT: usize = 64;
-/// Recomputed messages are dropped this long after they were last used.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A further request is dropped, unless its messages are in memory or in a finished task.
+const MAX_WAITING_COUNT: usize = 1024;
+/// After this time a request starts no further task.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// One receiver's requests for one session. It is kept only if they needed a task.
-struct Recovery {
+/// One receiver's latest request for one session.
+struct Request {
     cursor: Cursor,
-    /// The latest request, until it is answered.
-    request: Option<Header>,
+    header: Header,
     expiry_time: Time,
 }
 
-impl Recovery {
-    fn answer_request(
-        &mut self,
-        source: SocketAddr,
-        may_request_history: bool,
-        endpoint: &mut Endpoint,
-        now: Time,
-    ) {
-        let Some(request) = self.request else { return };
-        if self.cursor.is_discarded(request.session.day, request.sequence)
-            && self.cursor.channel.is_current()
-        {
-            endpoint.socket.send_to(&encode_truncation(request.session), source);
-            self.request = None;
-            return;
+impl Request {
+    /// Answers the request if that is possible. Returns whether it awaits a task instead.
+    fn poll_answer(&mut self, source: SocketAddr, endpoint: &mut Endpoint, now: Time) -> bool {
+        let Self { cursor, header, .. } = self;
+        if cursor.is_discarded(header.session.day, header.sequence) && cursor.channel.is_current() {
+            endpoint.socket.send_to(&encode_truncation(header.session), source);
+            return false;
         }
-        let Some(session) = self.cursor.find_session(request.session.day) else { return };
-        self.expiry_time = now + RECOVERY_TIMEOUT;
-        let position = session.convert_to_position(request.sequence);
-        self.cursor.position = position;
-        let end_position = position.saturating_add(request.count.into());
-        let wait = build_packet(&mut endpoint.buffer, &mut self.cursor, &session, end_position);
-        if self.cursor.position > position {
+        let Some(session) = cursor.find_session(header.session.day) else { return false };
+        let position = session.convert_to_position(header.sequence);
+        cursor.position = position;
+        let end_position = position.saturating_add(header.count.into());
+        let wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
+        if wait == Wait::History && cursor.position == position && now < self.expiry_time {
+            cursor.request_history(None);
+            // The task may be a finished one.
+            build_packet(&mut endpoint.buffer, cursor, &session, end_position);
+        }
+        if cursor.position > position {
             endpoint.socket.send_to(&endpoint.buffer, source);
         } else if position >= session.positions.end {
             endpoint.socket.send_to(&encode_session_end(&session), source);
         } else {
-            if wait == Wait::History && may_request_history {
-                self.cursor.request_history(None);
-            }
-            if self.cursor.has_task() {
-                return;
-            }
+            return cursor.is_awaiting_task();
         }
-        self.request = None;
+        false
     }
 }
 
 pub(super) struct RerequestServer {
     permitted_sources: Vec<IpNet>,
     rate_limit: RateLimit,
-    recoveries: BTreeMap<(SocketAddr, SessionName), Recovery>,
+    waiting_requests: BTreeMap<(SocketAddr, SessionName), Request>,
 }
 
 impl RerequestServer {
@@ -77,7 +68,7 @@ impl RerequestServer {
         Self {
             permitted_sources: options.rerequest_sources.clone(),
             rate_limit: RateLimit::new(options.rerequest_rate),
-            recoveries: BTreeMap::new(),
+            waiting_requests: BTreeMap::new(),
         }
     }
 
@@ -105,24 +96,22 @@ impl RerequestServer {
     ) {
         let key = (source, request.session);
         let Some(channel) = server.find_channel(request.session.partition) else { return };
-        let previous = self.recoveries.remove(&key).map(|recovery| recovery.cursor);
+        let previous = self.waiting_requests.remove(&key).map(|waiting| waiting.cursor);
         let content = request.session.content;
         let create_cursor = || Cursor::new(server, channel, content.into(), endpoint.waker.clone());
         let cursor = previous.unwrap_or_else(create_cursor);
-        let mut recovery = Recovery { cursor, request: Some(request), expiry_time: now };
-        let may_request_history = self.recoveries.len() < MAX_RECOVERY_COUNT;
-        recovery.answer_request(source, may_request_history, endpoint, now);
-        if recovery.cursor.has_task() {
-            self.recoveries.insert(key, recovery);
+        let mut request = Request { cursor, header: request, expiry_time: now + REQUEST_TIMEOUT };
+        if request.poll_answer(source, endpoint, now)
+            && self.waiting_requests.len() < MAX_WAITING_COUNT
+        {
+            self.waiting_requests.insert(key, request);
         }
     }
 
     /// Answers the requests whose tasks have finished.
     pub fn poll_tasks(&mut self, endpoint: &mut Endpoint, now: Time) {
-        for (&(source, _), recovery) in &mut self.recoveries {
-            recovery.answer_request(source, false, endpoint, now);
-        }
-        self.recoveries
-            .retain(|_, recovery| recovery.cursor.is_awaiting_task() || now < recovery.expiry_time);
+        self.waiting_requests.retain(|&(source, _), request| {
+            request.cursor.is_awaiting_task() || request.poll_answer(source, endpoint, now)
+        });
     }
 }

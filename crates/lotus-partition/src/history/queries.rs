@@ -11,6 +11,10 @@ use std::ops::Range;
 /// One query returns about this many reports or feed messages at most. The caller asks again.
 pub(super) const MAX_RESULT_COUNT: usize = 1 << 16;
 
+/// The most ITCH messages of a query that ends inside one entry, such as the start of a day. Each
+/// such query loads a snapshot and replays that entry from its start.
+const MAX_ENTRY_RESULT_COUNT: u64 = 1 << 21;
+
 /// Returns whether `ledger` precedes every trade of the day `day_number`. Before format 3, a day's
 /// last entry could also have requests of the next day, but none that traded.
 pub(super) fn precedes_trades(ledger: &Ledger, day_number: u32) -> bool {
@@ -141,17 +145,18 @@ impl History {
         if !messages.is_empty() {
             return Ok(messages);
         }
+        let entry_end = positions.end.min(start + MAX_ENTRY_RESULT_COUNT);
         let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
         if replay.ledger.itch.get_next_position() > start {
             let error = self.explain_late_start(&replay);
-            return replay.recreate_itch_opening(channel, start..end).ok_or(error);
+            return replay.recreate_itch_opening(channel, start..entry_end).ok_or(error);
         }
-        replay.ledger.itch.start_recording(channel, start..end);
+        replay.ledger.itch.start_recording(channel, start..entry_end);
         // A replay that ends early, and between two entries, lets the next query read the chunks.
         let is_recorded = !self.list_chunks_after(replay.ledger.applied_index).is_empty();
         let early_end = if is_recorded { start + count.div_ceil(2) } else { end };
         apply_log_slices(&mut replay, &self.log, &mut (), |ledger, _| {
-            ledger.itch.get_next_position() < if ledger.is_paused() { end } else { early_end }
+            ledger.itch.get_next_position() < if ledger.is_paused() { entry_end } else { early_end }
         })?;
         let messages = replay.ledger.itch.get_messages().to_vec();
         if !replay.ledger.is_paused() {

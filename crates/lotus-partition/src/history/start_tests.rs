@@ -11,13 +11,18 @@ fn append_trade(log: &mut TestLog, quantity: u64) {
     log.append_actions(2, [create_order(quantity, Side::Buy, quantity)]);
 }
 
-/// Returns a log with a carried order and a trade on day 2, and the index that ends day 1. That
-/// entry also has a rejected order of day 2, as it can in format 2.
-fn create_second_day() -> (TestLog, u64) {
-    let (mut log, mut order) = (TestLog::new(), create_order(1, Side::Buy, 10));
+fn create_carried_order(order_id: u64) -> Action {
+    let mut order = create_order(order_id, Side::Buy, 10);
     if let Action::New { time_in_force, .. } = &mut order {
         *time_in_force = TimeInForce::GoodTillCancel;
     }
+    order
+}
+
+/// Returns a log with a carried order and a trade on day 2, and the index that ends day 1. That
+/// entry also has a rejected order of day 2, as it can in format 2.
+fn create_second_day() -> (TestLog, u64) {
+    let (mut log, order) = (TestLog::new(), create_carried_order(1));
     log.append_actions(3, [order]);
     let end = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
     log.append_commands(
@@ -68,6 +73,25 @@ fn finds_the_itch_session_of_the_oldest_retained_day_from_each_position() {
         let actual = find_messages(start + offset as u64).unwrap();
         assert!(!actual.is_empty() && expected[offset..].starts_with(&actual), "{actual:?}");
     }
+}
+
+#[test]
+fn finds_the_whole_start_of_a_day_with_one_replay() {
+    const ORDER_COUNT: u64 = 70_000;
+    let mut log = TestLog::new();
+    log.append_actions(3, (1..=ORDER_COUNT).map(create_carried_order));
+    let end = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
+    let steps = std::iter::repeat_n(MarketCommand::Advance(0), 5000);
+    log.append_commands([end].into_iter().chain(steps).map(Command::Market));
+    log.append_commands([Command::Market(MarketCommand::FinishDay)]);
+    let itch = log.apply_entries(&mut ()).ledger.itch;
+    let start = itch.sessions.find_positions(2).unwrap().start;
+    let channel = ItchChannel { partition: lotus_types::PartitionId(0), partition_count: 1 };
+
+    let messages = log.get_history().find_itch_messages(channel, start..u64::MAX).unwrap();
+
+    assert!(itch.get_next_position() - start > ORDER_COUNT);
+    assert_eq!(messages.len() as u64, itch.get_next_position() - start);
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub fn get_session(content: Content) -> SessionName {
 /// Sets a multicast line A and a unicast line B, at addresses that no other test uses.
 pub fn configure_lines(settings: &mut Settings, test_index: u8) {
     let [low, high, ..] = std::process::id().to_le_bytes();
-    let create_line = |first, port| vec![([first, 250 + test_index, high, low], port).into()];
+    let create_line = |first, port| vec![([first, 240 + test_index, high, low], port).into()];
     (settings.itch_line_a, settings.itch_line_b) = (create_line(239, 9000), create_line(127, 9000));
     settings.native_v2_line_a = create_line(239, 9100);
     settings.multicast_ttl = 0;

@@ -20,6 +20,7 @@ mod itch_limits;
 mod live_market;
 mod long_names;
 mod manual;
+mod mold_backlog;
 mod monitoring;
 mod node_commands;
 mod operations;

@@ -20,13 +20,6 @@ class Packet(NamedTuple):
     count: int
 
 
-def count_udp_drops():
-    """Returns the datagrams that the kernel has dropped in this network namespace."""
-    names, values = [line.split() for line in open("/proc/net/snmp") if line.startswith("Udp:")]
-    counters = dict(zip(names, values, strict=False))
-    return int(counters["InErrors"]) + int(counters["SndbufErrors"])
-
-
 def record_packets(sockets, pipe):
     packets = []
     while pipe not in (ready := select.select([*sockets, pipe], [], [])[0]):
@@ -62,12 +55,3 @@ class LineRecorder:
         packets = self.pipe.recv()
         self.process.join()
         return packets
-
-
-def list_missing_numbers(packets, session):
-    """Returns the numbers that none of `packets` has, below the highest one that they announce."""
-    packets = [it for it in packets if it.session == session and it.count != END_OF_SESSION]
-    numbers = set(range(1, max((it.sequence + it.count for it in packets), default=1)))
-    for packet in packets:
-        numbers.difference_update(range(packet.sequence, packet.sequence + packet.count))
-    return sorted(numbers)
