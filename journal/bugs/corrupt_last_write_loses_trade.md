@@ -1,6 +1,6 @@
 # A corrupt last write passed for a torn one
 
-Status: open for a reverted sector; a fix exists and is not built
+Status: open for several reverted sectors of one write, for which no fix exists without a second synced write
 
 - **Found by** the independent test of the admitted area.
 - **Symptom.** Two nodes were killed directly after a trade, and one bit of each one's last write was inverted. The partition traded on without the trade.
@@ -10,8 +10,10 @@ Status: open for a reverted sector; a fix exists and is not built
   - Counting every dropped tail as damage was rejected: the replicas write the same entry at the same time, so one power loss would stop healthy partitions.
   - Cost: 40 bytes in each sector, so a large write grows by 8%. The frame format is unchanged. Segments of formats 1 and 2 are not checked.
 - **Second fix.** A synced sector that read as zeros still passed for an unwritten one. From format 4 on, segments are filled and padded with `0xc3`, so zeros are damage. `0xff` was rejected because erased flash reads as that. The same bytes are written as before.
-- **Open for a reverted sector.** A sector that was synced under 100 ms before a crash reads as its exact earlier contents, on both nodes that have it, and no other node has the [committed position](old_disks_after_full_restart.md). In the present format, the same run with a power loss just before that write has the same disks, no acknowledgement, and must trade on.
-  - A fix exists, and is not built because of its cost: store each entry twice, in different sectors of one write, which doubles the log's bytes. Against a whole reverted write it takes a second synced write, which doubles the disk's share of the latency.
-  - An earlier proof claimed that no protocol can help, because a second write only becomes the new last one. A review refuted it. Both runs then boot with the first copy, and one answer is right in both: trade on with the order, since an unacknowledged order may commit.
-  - Reverting every copy defeats that, and is [the loss to old disks](old_disks_lose_orders_unnoticed.md). The tester's script restores whole segments, so it shows that bug, and would fail with the fix too.
-- **Tests.** `reports_each_sector_of_the_last_write_that_reads_as_erased`, `reports_corruption_of_any_length_in_each_sector_of_the_last_write`, `reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment` and `reuses_no_segment_with_a_corrupt_unused_sector` in `lotus-journal`.
+- **Third fix, for one reverted sector.** A sector that was synced under 100 ms before a crash, and read as its exact earlier contents, passed for one that an interrupted write had missed. Each synced write now ends with a parity frame, the XOR of its sectors' payloads, and a start restores one missing sector from it. That is right in both cases, because an unacknowledged order may commit.
+  - A review had proposed storing each entry twice in the write, which doubles the log's bytes. Parity covers the same single sector with 512 bytes for each write, and below 3,304 bytes of payload those replace padding.
+  - The frame has the segment number 0, so 0.4.0 takes it for a stale frame, and it needs no version.
+  - Cost: no sync. Encoding a write of 200 bytes takes 99 ns instead of 72, one of 3,000 bytes 376 instead of 245, and one of 64 KiB 12.8 µs instead of 8.4, in a loop on one core. That is about 1 ns for each request. One large write in eight takes another block.
+- **No fix exists for a whole write, unless a commit has two.** Node C is down. In the first run, A and B lose power just before they write a trade. In the second they sync and acknowledge it, lose power within 100 ms, and both writes read as their earlier contents, as the tester's script arranges and as a disk with 4 KiB sectors would lose them. All three nodes then have the same bytes. The first run must trade on, and the second must wait.
+  - A second synced write before each acknowledgement would separate them, and double the disk's share of the latency. Reverting both is [the loss to old disks](old_disks_lose_orders_unnoticed.md).
+- **Tests.** `completes_a_last_write_of_which_one_sector_reads_as_its_earlier_contents`, `reports_each_sector_of_the_last_write_that_reads_as_erased`, `reports_corruption_of_any_length_in_each_sector_of_the_last_write`, `reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment` and `reuses_no_segment_with_a_corrupt_unused_sector` in `lotus-journal`.

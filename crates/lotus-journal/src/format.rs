@@ -29,11 +29,13 @@
 //! | 32 | 8 | replay position: recovery needs nothing before it. In an archive, 1 if the entries are compressed |
 //!
 //! The log's payloads form one stream of records, each with a group, a kind, an optional hard state
-//! and entries. From format 3 on, no frame of a segment crosses a 512-byte sector boundary. An archive's
+//! and entries. From format 3 on, no frame of a segment crosses a 512-byte sector boundary, and
+//! a write may end with a parity frame (`format/parity.rs`). An archive's
 //! payloads are whole entries. From format 4 on, the data of entries is [compressed](CompressionState):
 //! in an archive frame by frame, and in the log from a group's first record or checkpoint on.
 
 mod compression;
+mod parity;
 mod sectors;
 
 use std::borrow::Cow;

@@ -11,7 +11,7 @@ use super::{FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameCodec, FrameHeader};
 
 /// The smallest unit that a disk writes atomically.
 pub(crate) const SECTOR_SIZE: usize = 512;
-const SECTOR_PAYLOAD_SIZE: usize = SECTOR_SIZE - FRAME_HEADER_SIZE;
+pub(super) const SECTOR_PAYLOAD_SIZE: usize = SECTOR_SIZE - FRAME_HEADER_SIZE;
 /// The first format with the invariant.
 const MIN_FORMAT_VERSION: u16 = 3;
 /// Fills the unused bytes of a segment. A discarded or erased sector reads as `0x00` or `0xff`.
@@ -73,7 +73,7 @@ impl FrameCodec {
 
     /// Returns whether the sector holds neither a frame of any generation at `offset`, nor only padding
     /// from there on.
-    fn is_corrupt_at(&self, bytes: &[u8], offset: usize) -> bool {
+    pub(super) fn is_corrupt_at(&self, bytes: &[u8], offset: usize) -> bool {
         let has_zero_padding = bytes.get(8..10) == Some(&MIN_FORMAT_VERSION.to_le_bytes());
         let padding =
             if has_zero_padding { &[0; SECTOR_SIZE] } else { &[PADDING_BYTE; SECTOR_SIZE] };

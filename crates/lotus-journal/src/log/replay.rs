@@ -46,7 +46,7 @@ pub(crate) fn replay_log(directory: &Directory, segment_size: u64) -> Result<Log
     let mut possible_truncations = Vec::new();
     for &generation in &generations {
         let (name, label) = (get_segment_name(generation), get_segment_label(directory));
-        let (path, (bytes, read_damage)) =
+        let (path, (mut bytes, read_damage)) =
             (directory.path.join(&name), directory.read_file(&name)?);
         damage = damage.or(read_damage);
         let verification = verify_segment(directory, generation, &bytes, segment_size);
@@ -61,6 +61,9 @@ pub(crate) fn replay_log(directory: &Directory, segment_size: u64) -> Result<Log
         }
         if first_generation.is_none_or(|first| generation >= first) {
             let codec = FrameCodec::new(label, generation);
+            for offset in codec.restore_sectors(&mut bytes) {
+                tracing::warn!(path = %path.display(), offset, "completing a write from its parity");
+            }
             catch_damage(collect_frames(codec, &bytes, &path, &mut frames), &mut damage)?;
             if may_be_truncated {
                 let detail =

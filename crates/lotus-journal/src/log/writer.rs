@@ -199,12 +199,17 @@ impl LogWriter {
         let offset = self.write_offset;
         let block_offset = offset as usize % block_size;
         let capacity = (buffer.get_capacity() - block_offset).min((segment_size - offset) as usize);
-        let payload_length =
-            self.get_queued_length().min(compute_payload_capacity(offset, capacity));
+        // A parity frame normally takes the place of padding, which a block of one sector lacks.
+        let has_parity = durability == Durability::Synced && block_size > SECTOR_SIZE;
+        let parity_length = if has_parity { SECTOR_SIZE } else { 0 };
+        let payload_length = self
+            .get_queued_length()
+            .min(compute_payload_capacity(offset, capacity - parity_length));
         // Unsynced blocks may be shared, so `Written` does not pad each write to a block.
         let alignment = if durability == Durability::Synced { block_size } else { FRAME_ALIGNMENT };
-        let get_write_length =
-            |length: usize| compute_framed_length(offset, length).next_multiple_of(alignment);
+        let get_write_length = |length: usize| {
+            (compute_framed_length(offset, length) + parity_length).next_multiple_of(alignment)
+        };
         let write_length = get_write_length(payload_length);
 
         let header = FrameHeader {
@@ -220,6 +225,9 @@ impl LogWriter {
         let output = buffer.resize((end_offset - offset) as usize);
         let payload = &self.queue[self.queue_offset..][..payload_length];
         active.segment.codec.encode_sectors(output, offset, header, payload);
+        if has_parity {
+            active.segment.codec.encode_parity(output, offset, header.position, payload);
+        }
 
         self.write_offset += write_length as u64;
         self.submitted_position += payload_length as u64;

@@ -100,10 +100,20 @@ struct Fuzzer {
     may_have_marker: bool,
     /// Whether such a marker has met a power loss. It stays set while a group reports the loss.
     may_report_loss: bool,
+    /// A block of several sectors gives each synced write a parity frame.
+    block_size: usize,
 }
 
 impl Fuzzer {
     fn run(seed: u64, fault: Option<SkippedSync>) -> Result<(), String> {
+        Self::run_with_block_size(seed, fault, StoreOptions::for_simulation().block_size)
+    }
+
+    fn run_with_block_size(
+        seed: u64,
+        fault: Option<SkippedSync>,
+        block_size: usize,
+    ) -> Result<(), String> {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let disk = MemoryFileSystem::new();
         let group_ids: Vec<GroupId> = (0..random.random_range(1..4)).map(GroupId).collect();
@@ -123,6 +133,7 @@ impl Fuzzer {
             last_term: 0,
             may_have_marker: false,
             may_report_loss: false,
+            block_size,
         };
 
         let mut floor = Ticket(0);
@@ -164,7 +175,8 @@ impl Fuzzer {
             } else {
                 Durability::Written
             },
-            segment_size: [1 << 10, 4 << 10, 4 << 10, 16 << 10][random.random_range(0..4)],
+            segment_size: [2, 8, 8, 32][random.random_range(0..4)] * self.block_size as u64,
+            block_size: self.block_size,
             archive_file_size: random.random_range(1..8 << 10),
             write_depth: random.random_range(1..4),
             ..StoreOptions::for_simulation()
@@ -336,8 +348,11 @@ impl File for Faulty<Arc<dyn File>> {
 fn recovers_every_durable_record_after_random_crashes() {
     let seed_count = std::env::var("LOTUS_FUZZ_SEEDS").map_or(500, |count| count.parse().unwrap());
     for seed in 0..seed_count {
-        let result = std::panic::catch_unwind(|| Fuzzer::run(seed, None));
-        assert_eq!(result.ok(), Some(Ok(())), "seed {seed}");
+        for block_size in [512, 2048] {
+            let result =
+                std::panic::catch_unwind(|| Fuzzer::run_with_block_size(seed, None, block_size));
+            assert_eq!(result.ok(), Some(Ok(())), "seed {seed}, block_size {block_size}");
+        }
     }
 }
 

@@ -132,6 +132,37 @@ fn reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment() {
 }
 
 #[test]
+fn completes_a_last_write_of_which_one_sector_reads_as_its_earlier_contents() {
+    let options =
+        StoreOptions { block_size: 4096, segment_size: 64 << 10, ..StoreOptions::for_simulation() };
+    for length in [1, 400, 472, 1500, 3280, 3400, 9000] {
+        // The sectors of the last write held frames of an earlier generation, with their parity.
+        let (disk, entries) = (create_disk(), [(1, 14_000), (2, 100), (3, length)]);
+        let entries = entries.map(|(index, length)| create_entry(index, 1, length));
+        Node::with_options(&disk, options).append_each(&entries[..1]);
+        disk.crash_process();
+        let mut node = Node::with_options(&disk, options);
+        node.append_each(&entries[1..2]);
+        let old_file = open_segment(&disk.copy_disk(), 0);
+        node.append_each(&entries[2..]);
+        let read_entries = |sector_indexes: &[u64]| {
+            let disk = disk.copy_disk();
+            for offset in sector_indexes.iter().map(|index| 2 * 4096 + index * 512) {
+                let mut sector = [0; 512];
+                old_file.read_at(&mut sector, offset).unwrap();
+                open_segment(&disk, 0).write_at(&sector, offset).unwrap();
+            }
+            read(&disk).unwrap().get_group(GROUP).entries.clone()
+        };
+
+        for index in 0..24 {
+            assert_eq!(read_entries(&[index]), entries, "length {length}, sector {index}");
+        }
+        assert_eq!(read_entries(&[0, 1]), entries[..2], "length {length}");
+    }
+}
+
+#[test]
 fn reuses_no_segment_with_a_corrupt_unused_sector() {
     let disk = create_log(&create_entries([1], 1));
     disk.corrupt_byte(&find_files(&disk, "segment")[0], 7 * BLOCK_SIZE).unwrap();
