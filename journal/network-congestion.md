@@ -68,3 +68,8 @@ Both timeouts now grow by four round trips of the link. On five nodes at 20 Mbit
 - Under heavy traffic, sessions leave a faulty node 75 ms later at the default deadline. Leaderships leave as soon as before.
 - A delay or loss that begins within half a second of a rise in heavy traffic, or during a congestion, is acted on after 2 s. Pauses, cuts and kills are not affected.
 - A load that creeps above one leader's bandwidth can still cause one hand-over.
+
+## Do separate machines agree?
+
+One host cannot show whether these rules hold where the network's limit is that of real machines, with their own queues and jitter. Six nodes and four load machines, with eight cores each, TLS and
+`order_deadline=100ms`, saturated at about 500,000 requests/s of `steady` under 0.4.0. The question: at twice that, is 75% of the capacity still accepted, does any session move, and is the earlier load served again within 2 s?
