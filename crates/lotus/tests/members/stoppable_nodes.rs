@@ -100,7 +100,8 @@ fn notices_a_hung_read_unasked() {
         paths.retain(|path| path.extension().is_none());
         paths
     };
-    wait_until(|| !list_snapshots().is_empty());
+    // A replica creates its directory with its first archived file.
+    wait_until(|| directory.exists() && !list_snapshots().is_empty());
     for path in list_snapshots() {
         std::fs::remove_file(&path).unwrap();
         run_tool(Command::new("mkfifo").arg(path));
