@@ -27,3 +27,4 @@ driver, background jobs and cache misses. It catches added work on the path, whi
 | 19,620 | 22,000 | the first |
 | 23,626 | 26,000 | Each replica now records its reports and feed messages, which takes 4,200 and replaces replays that the count never included. The test failed on that change |
 | 19,544 | 21,500 | Cheaper [recording](recorded-history.md#a-cheaper-encoding), and then [prefetching, calls to books and the feed](apply-path.md#prefetching-without-branches) |
+| 55,163 | 60,500 | The first for a [FIX request](fix-path.md), which is a second test. Its load has no refusals, and every replace changes its id |
