@@ -10,6 +10,7 @@
 
 use crate::arena::NIL;
 use crate::ladder::{LEVEL_TAG, Ladder};
+use crate::owners::LIST_TAG;
 use crate::pool::{BookIndex, OrderPool};
 use lotus_types::{Action, OrderId, Price, SessionId, Side};
 
@@ -274,6 +275,8 @@ impl OrderPool {
         for link in [order.previous, order.next, order.owner_previous, order.owner_next] {
             self.orders.prefetch_slot(link);
         }
+        // The newest order of a session links to its list.
+        self.owners.lists.prefetch_slot(order.owner_next ^ LIST_TAG);
     }
 
     /// Prefetches what the removal of the order in `slot` touches.

@@ -14,6 +14,8 @@
 //! id XOR the order id, the price and the quantity. Differences are zigzag-encoded, and no field has
 //! its high zero bytes.
 
+use lotus_types::prefetch;
+
 const LITERAL_TAG: u8 = 0;
 const TIMESTAMP_TAG: u8 = 0xff;
 const RECORD_TAG: u8 = 0x80;
@@ -22,9 +24,13 @@ const WIDE_IDS_FLAG: u8 = 8;
 const TAIL_FLAG: u8 = 16;
 const NEW_SENDER_FLAG: u8 = 32;
 
+/// Of the tag and the timestamp with which an entry starts.
+const TIMESTAMP_LENGTH: usize = 9;
 /// A record's gateway epoch, session and login token.
 const SENDER_OFFSET: usize = 4;
 const SENDER_LENGTH: usize = 16;
+/// The low byte of the session.
+const SLOT_INDEX_OFFSET: usize = SENDER_OFFSET + 4;
 const IDS_OFFSET: usize = SENDER_OFFSET + SENDER_LENGTH;
 /// What precedes the sender in a compressed record.
 const PREFIX_LENGTH: usize = 7;
@@ -147,15 +153,36 @@ fn split_tail(flags: u8, input: &[u8]) -> Option<(&[u8], &[u8])> {
     }
 }
 
+/// Returns the layout and the tail of the record at the start of `data`, and what follows it.
+#[inline(always)]
+fn split_record(data: &[u8]) -> Option<(Layout, &[u8], &[u8])> {
+    let &flags = data.first().filter(|&flags| flags & RECORD_TAG_MASK == RECORD_TAG)?;
+    let layout = Layout::new(flags);
+    let (tail, rest) = split_tail(flags, data.get(layout.get_length()..)?)?;
+    Some((layout, tail, rest))
+}
+
 impl CompressionState {
     /// Returns an upper bound of what [`compress_data`](Self::compress_data) appends.
     pub fn get_max_length(data_length: usize) -> usize {
         data_length * 3 / 2 + 2
     }
 
+    /// Starts loading the slots of the records in `data`, which compressing them would do one by one.
+    pub(crate) fn prefetch_slots(&self, data: &[u8]) {
+        prefetch(&self.timestamp);
+        let mut data = data.get(TIMESTAMP_LENGTH..).unwrap_or_default();
+        while let Some((_, _, rest)) = split_record(data) {
+            prefetch(&self.slots[usize::from(data[SLOT_INDEX_OFFSET])]);
+            data = rest;
+        }
+    }
+
     /// Appends the compressed form of `data` to `output`.
     pub fn compress_data(&mut self, mut data: &[u8], output: &mut Vec<u8>) {
-        if let Some(([TIMESTAMP_TAG, timestamp @ ..], rest)) = data.split_first_chunk::<9>() {
+        if let Some(([TIMESTAMP_TAG, timestamp @ ..], rest)) =
+            data.split_first_chunk::<TIMESTAMP_LENGTH>()
+        {
             let field = encode_difference(&mut self.timestamp, u64::from_le_bytes(*timestamp));
             append_window::<10>(output, |window| {
                 (window[0], window[1]) = (TIMESTAMP_TAG, measure_field(field) as u8);
@@ -165,11 +192,7 @@ impl CompressionState {
             data = rest;
         }
         let mut padding = [0; MAX_RECORD_LENGTH];
-        while let Some(&flags) = data.first().filter(|&flags| flags & RECORD_TAG_MASK == RECORD_TAG)
-            && let layout = Layout::new(flags)
-            && let Some(rest) = data.get(layout.get_length()..)
-            && let Some((tail, rest)) = split_tail(flags, rest)
-        {
+        while let Some((layout, tail, rest)) = split_record(data) {
             self.compress_record(get_window(data, &mut padding), layout, output);
             if !tail.is_empty() {
                 output.extend_from_slice(tail);
@@ -192,7 +215,7 @@ impl CompressionState {
     ) {
         let Layout { id_length, has_amounts, has_new_id } = layout;
         let sender = *record[SENDER_OFFSET..].first_chunk().expect("the record has a sender");
-        let slot_index = record[SENDER_OFFSET + 4];
+        let slot_index = record[SLOT_INDEX_OFFSET];
         let slot = &mut self.slots[usize::from(slot_index)];
         let is_new_sender = std::mem::replace(&mut slot.sender, sender) != sender;
         let (request_id, order_id) = (

@@ -54,7 +54,10 @@ impl RecordEncoder {
         if header.checkpoint_base.is_some() {
             **state = CompressionState::default();
         }
-        entries.for_each(|entry| encode_entry(entry, state, output));
+        for entry in entries {
+            state.prefetch_slots(&entry.data);
+            encode_entry(entry, state, output);
+        }
     }
 }
 

@@ -13,7 +13,8 @@ use lotus_types::{
     CreditEvent, CreditTransfers, FirmId, PartitionId, Price, ProtectionEvent, RiskScope,
     charge_reductions,
 };
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
@@ -120,10 +121,12 @@ pub struct CreditTable {
     pub(super) initial_share: Option<u64>,
     pub(super) needs_synchronization: bool,
     peer_generations: BTreeMap<PartitionId, u64>,
-    /// The value of today's trades of the firms that are not tracked, by their sessions' scopes.
+    /// The value of today's trades of the firms that are not tracked, by their sessions' scopes. Every
+    /// trade changes it, and a tree would take twice the cache misses.
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
-    pub(super) untracked_trades: Shared<BTreeMap<RiskScope, u128>>,
+    #[serde(serialize_with = "serialize_in_order")]
+    pub(super) untracked_trades: Shared<FxHashMap<RiskScope, u128>>,
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     pub(super) lower_limits: LowerLimits,
@@ -137,6 +140,13 @@ pub struct CreditTable {
     /// The value of the current mass quote's sides that lack only the partition's credit.
     #[serde(skip)]
     pub(super) uncovered_quote_value: u128,
+}
+
+fn serialize_in_order<S: Serializer>(
+    values: &FxHashMap<RiskScope, u128>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    BTreeMap::from_iter(values).serialize(serializer)
 }
 
 impl CreditTable {

@@ -79,7 +79,7 @@ impl Ledger {
         charge_reductions(untracked_trades.len() / 4);
         let is_new =
             |scope: &RiskScope, _: &mut u128| tracks_all_firms || new_firms.contains(&scope.firm);
-        for (scope, value) in untracked_trades.extract_if(.., is_new) {
+        for (scope, value) in untracked_trades.extract_if(is_new) {
             for scope in scope.iterate_enclosing() {
                 accounts.entry(scope).or_default().traded_value += value;
             }
