@@ -148,3 +148,60 @@ A temporary benchmark expired 2 million orders, alternately with and without tha
 |---|---|---|
 | 400 | 1,024, 988, 981 | 623, 595, 581 |
 | 100,000 | 1,368, 1,286, 1,354 | 936, 890, 888 |
+
+## Standbys' batches, a second time
+
+A temporary patch timed each slice of real nodes by role. On an idle 32-core EPYC host, before this change, in ns per feed message:
+
+| Load | Messages per slice | Leader | Standby |
+|---|---|---|---|
+| `open`, 16 nodes | 4 to 5 | 2,340 to 2,510 | 1,730 to 1,900 |
+| 1 million/s from 60,000 sessions | 20 to 31 | 1,180 to 1,320 | 990 to 1,110 |
+| 3 million/s from 48 sessions | 100 to 180 | 710 to 820 | 600 to 720 |
+| 1 million/s on one thread | 100 to 300 | 500 to 650 | 430 to 590 |
+
+The earlier batches waited 2 ms, which added one request to a slice. These wait for up to 16 ms. The host's speed varied between runs by more than any gain, so the figure is the standby's time as a share of the leader's in the same run. Each cell has three alternated runs.
+
+| Load | At once | Batches of 16 KiB |
+|---|---|---|
+| `open` | 0.74, 0.76, 0.73 | 0.49, 0.57, 0.53 |
+| 1 million/s from 60,000 sessions | 0.84, 0.84, 0.85 | 0.78, 0.80, 0.77 |
+| 3 million/s | 0.88, 0.84, 0.88 | 0.86, 0.87, 0.88 |
+
+**Wrong guess:** that a long batch would bring a standby near the floor's 200 ns. With 145 messages in a slice in place of 25, it saves 7%. What remains are the misses of each request's own order, level and session.
+
+**Long batches failed under overload.** In the simulator, whose reductions have no cache, a saturated thread answered 17% fewer requests on time than its test demands with batches of 64 KiB, and 8% fewer than without batches with 4 KiB.
+Admission takes the time between two batches for capacity. Suspending the batches for a second after a lag of 4 ms did not help once the gateway limited its orders as a whole, because the lag then never arose.
+
+**Decision:** a batch has 8 KiB, and waits only if at least 12 commits have filled the previous one. So only small slices are merged, and the overload tests count exactly what they did before.
+The final rule alternated with none every 268 ms inside three nodes on a busy host, at 4 messages per slice:
+
+| | At once | In batches |
+|---|---|---|
+| Standby | 1,696, 1,704, 1,645 | 1,377, 1,395, 1,315 |
+| Leader | 2,330, 2,387, 2,313 | 2,488, 2,537, 2,476 |
+
+A standby saves 19%. **The leader pays 7%,** presumably because the standbys no longer keep the shared code in the cache, so the three replicas together save 8%. No change of the latency is shown.
+A standby with a subscriber, a drop copy or a replay applies at once. An operator's query of a busy standby can see a state that is 16 ms older.
+
+## Misses outside the prefetch chains
+
+`perf` samples by source line showed three more loads that wait for memory.
+
+| Change | Gain by itself |
+|---|---|
+| The log's encoder prefetches the slots of an entry's senders. That load had 70% of the compression's samples | 597, 623, 621 samples to 474, 463, 451, at 1 million/s from 60,000 sessions; nothing with 48 sessions |
+| The traded value of firms without a credit limit is in a hash table, and not in a tree | From 18% of the look-ahead's samples to 9%, under that load. The two figures are from different hosts and builds |
+| A removal prefetches the list of a session whose newest order it removes. That load had 15% of the samples of `start_action` with quiet sessions | Not timed afterwards |
+
+**The fixes after 0.4.0 do not explain a slower run at 3 million/s.** In a profile of one-thread nodes, the leader's copy of each entry into machine memory had 0.2% of the shards' samples, and the traded value 0.6% before this change.
+Three runs of one build on one host had a p99 of 5.2 ms, and twice over 1% of refusals.
+
+**Fat LTO with one codegen unit** ran beside the default build three times, on the same four CPUs. The shards' user time was 511, 553 and 592 ms per second, against 580, 573 and 587. Its last compiler process runs on one thread
+for over 8 minutes, where the whole default build takes 2.4 on 32 cores. Not adopted.
+
+### What stands in the way
+
+- **3 µs per request.** The best runs took 3.7 and 3.8. A one-thread node at that rate is never idle, so the three shards alone are 3 µs, and a saving only makes their batches smaller. They have 86% of the samples, the feed threads 5%, the archives 5% and recorded output 2%.
+  Applying takes 1.4 µs on the three replicas together, at 100 to 300 messages per slice. The goal needs shards that wait for larger batches than their load forces, which costs latency.
+- **Quiet sessions.** With 60,000 sessions a standby takes 950 ns per message even in long slices, against 450 to 650 with 48. A session's first request in a partition takes about ten dependent misses, in five tables. None of them has over 1% of a shard's time, and the four that are keyed by firm cannot be prefetched before the session's record has arrived.
