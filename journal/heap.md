@@ -47,4 +47,4 @@ A profile of six nodes still had two shards of one node clearing a huge page for
 | A page stayed advised as huge for as long as the thread populated it, which takes 7.7 ms if the host has not backed the physical page. A shard that reached it meanwhile cleared a page of its own | The thread first populates and frees a scratch page. The kernel hands the same physical page back, so the long write happens outside the heap | In a C program with 1,000 pages, 329 scratch pages took over 1 ms and no page of the heap did. Those took 0.07 ms on average |
 | mimalloc advises each further arena as huge, and a node has 720 MB after 4 s of that load | Its `allow_thp` option is cleared after the start | The test of the heap finds the flag `hg` on the second arena without it |
 
-With `transparent_hugepage=always` the later arenas still get huge pages at their first touch. **Not built:** `MADV_COLLAPSE` of populated small pages, which blocks their users while it copies into an unbacked page.
+The scratch page doubles the thread's CPU time where the host has already backed the memory: about 0.5% of the nodes' in a run of 5 s. With `transparent_hugepage=always` the later arenas still get huge pages at their first touch. **Not built:** `MADV_COLLAPSE` of populated small pages, which blocks their users while it copies into an unbacked page.
