@@ -173,8 +173,8 @@ The earlier batches waited 2 ms, which added one request to a slice. These wait 
 **Long batches failed under overload.** In the simulator, whose reductions have no cache, a saturated thread answered 17% fewer requests on time than its test demands with batches of 64 KiB, and 8% fewer than without batches with 4 KiB.
 Admission takes the time between two batches for capacity. Suspending the batches for a second after a lag of 4 ms did not help once the gateway limited its orders as a whole, because the lag then never arose.
 
-**Decision:** a batch has 8 KiB, and waits only if at least 12 commits have filled the previous one. So only small slices are merged, and the overload tests count exactly what they did before.
-The final rule alternated with none every 268 ms inside three nodes on a busy host, at 4 messages per slice:
+In the last version a batch has 8 KiB, and waits only if at least 12 commits have filled the previous one. So only small slices are merged, and the overload tests count exactly what they did before.
+That rule alternated with none every 268 ms inside three nodes on a busy host, at 4 messages per slice:
 
 | | At once | In batches |
 |---|---|---|
@@ -182,7 +182,9 @@ The final rule alternated with none every 268 ms inside three nodes on a busy ho
 | Leader | 2,330, 2,387, 2,313 | 2,488, 2,537, 2,476 |
 
 A standby saves 19%. **The leader pays 7%,** presumably because the standbys no longer keep the shared code in the cache, so the three replicas together save 8%. No change of the latency is shown.
-A standby with a subscriber, a drop copy or a replay applies at once. An operator's query of a busy standby can see a state that is 16 ms older.
+
+**Not kept.** With it, `moves_nothing_at_twice_the_load_that_the_network_carries` accepted 11,888 orders in place of 18,935, and failed. Why the time at which a standby applies changes the throughput of a congested network was not found.
+About 2% of a shard's time is not worth that. The commit "Apply a busy standby's entries in batches" has the code and its tests, and "Remove the standbys' batches" removes it.
 
 ## Misses outside the prefetch chains
 

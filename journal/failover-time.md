@@ -53,6 +53,6 @@ A profile of the storm gave the attaches about 1.3 cores on the replicas, and th
 
 **The goal of no second over 5 ms is missed, and no gain in the refusals is shown.** Three alternated runs refused 398, 216 and 1,028 thousand without these changes, and 300, 814 and 422 thousand with them, by the time that the host withheld.
 The seconds before the kill already had a p99 of 4.1 to 5.7 ms at best, so the five survivors have no time for the logins. The opening second with a pause had a p99 of 6.2 and 6.2 ms without them and [the standbys' batches](apply-path.md#standbys-batches-a-second-time), and 5.1 with both,
-in the three runs with at most 0.2% of steal time.
+in the three runs with at most 0.2% of steal time. Those batches were not kept, so the 5.1 ms does not describe the present code. The runs with these changes had them too.
 
 **Not built:** spreading the background attaches over seconds while a gateway is saturated. It would flatten the storm, but delay the fills of resting orders by as long.

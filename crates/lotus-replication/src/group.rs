@@ -193,13 +193,6 @@ impl Group {
         self.get_consensus().get_log().hard_state.commit
     }
 
-    /// Returns a count of bytes that grows by the size of each entry that commits in memory.
-    #[inline]
-    pub fn get_commit_offset(&self) -> u64 {
-        let consensus = self.get_consensus();
-        consensus.get_log().get_end_offset(consensus.get_log().hard_state.commit)
-    }
-
     /// Returns the entries that the last override has committed. The lost replicas may have
     /// committed other entries at their indexes. It is `None` until the entry that records them commits.
     pub fn get_forced_range(&self) -> Option<ForcedRange> {

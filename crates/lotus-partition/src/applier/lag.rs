@@ -20,12 +20,6 @@ impl ApplyLag {
         self.marker.map_or(Duration::ZERO, |(_, start_time)| now - start_time)
     }
 
-    /// Returns whether the slices have yet to reach a commit index that one of them observed.
-    #[inline]
-    pub fn is_behind(&self) -> bool {
-        self.marker.is_some()
-    }
-
     /// Records the progress after a slice. Returns whether the lag is excessive, if that has changed.
     #[inline]
     pub fn record_progress(

@@ -1,6 +1,5 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
-mod batching;
 pub(crate) mod digests;
 mod generation;
 mod lag;
@@ -55,7 +54,6 @@ pub struct Applier {
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
     lag: lag::ApplyLag,
-    batching: batching::Batching,
     /// The consecutive slices that have ended inside a command.
     slice_count: u64,
     /// Exists while this replica serves the gateways, which it does only in [`Phase::Running`].
@@ -87,7 +85,6 @@ impl Applier {
             phase: Phase::Stopped,
             has_caught_up: false,
             lag: lag::ApplyLag::default(),
-            batching: batching::Batching::default(),
             slice_count: 0,
             leader: None,
             stream_requests: StreamRequests::default(),
@@ -424,16 +421,6 @@ impl Applier {
             && group.get_leader().is_some_and(|leader| leader != peers.get_local_node())
     }
 
-    /// Returns when a standby that [can defer](Self::can_defer) applies its next batch, unless that has
-    /// started or a reader waits for its output.
-    #[inline]
-    fn find_batch_time(&mut self, now: Time) -> Option<Time> {
-        let Partition { id, group, feed_queue, .. } = &*self.partition;
-        let due_time = self.batching.find_due_time(now, group.get_commit_offset())?;
-        let has_readers = feed_queue.signal.is_watched(*id) || self.replays.is_active();
-        (!has_readers && !self.lag.is_behind()).then_some(due_time)
-    }
-
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
         if matches!(self.phase, Phase::Installing(..)) {
             self.install_books(context);
@@ -546,10 +533,7 @@ impl Process for Applier {
         }
         self.poll_rebuild(context)?;
         if self.can_defer(context.get_time()) {
-            match self.find_batch_time(context.get_time()) {
-                Some(time) => context.set_timer(time),
-                None => context.defer_work(),
-            }
+            context.defer_work();
             return Ok(());
         }
         self.apply_committed(context)

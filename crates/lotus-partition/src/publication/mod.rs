@@ -107,7 +107,7 @@ impl FeedSignal {
     }
 
     #[inline]
-    pub(crate) fn is_watched(&self, PartitionId(index): PartitionId) -> bool {
+    fn is_watched(&self, PartitionId(index): PartitionId) -> bool {
         self.watched_partitions[usize::from(index)].load(Ordering::Relaxed)
     }
 

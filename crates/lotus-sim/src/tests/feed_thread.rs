@@ -5,7 +5,7 @@ use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{Plan, SECRET};
-use crate::random::{MICROSECOND, MILLISECOND, SECOND};
+use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_access::{ReferenceChange, SecretHashes};
 use lotus_protocol::{
@@ -287,46 +287,6 @@ fn wakes_the_feed_thread_for_output_only_while_its_channel_has_a_reader() {
         );
         Ok(())
     });
-    assert_eq!(violations, [""; 0]);
-}
-
-#[test]
-fn applies_in_batches_on_a_busy_standby_only_while_its_channel_has_no_reader() {
-    let adjust_plan = |plan: &mut Plan| {
-        plan.set_typical_timing(100 * MICROSECOND);
-        plan.venue.session_heartbeat_interval = Duration::from_secs(10);
-        (plan.venue.ring_capacity, plan.market_data) = (1 << 15, None);
-    };
-    let violations =
-        run_script(0, adjust_plan, |simulation, Roles { leader, successor, third }| {
-            simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
-            let get_feed_number = |simulation: &mut Simulation, node: HostIndex| {
-                let number =
-                    simulation.nodes[node].access_partition(simulation.now, PARTITION, |it| {
-                        it.find_partition(PARTITION).map(|it| it.get_status().feed_number)
-                    });
-                number.flatten().unwrap()
-            };
-            let mut readers = [Reader::open(simulation, third, false, create_subscription(0))];
-            let (symbol, mut numbers) = (simulation.plan.instruments[0].symbol, Vec::new());
-            for first_id in (1..1000).step_by(5) {
-                simulation.access_member(simulation.plan.member_count, |member, context| {
-                    for id in first_id..first_id + 5 {
-                        member.send_request(symbol, create_order(id, Side::Buy, 10), context);
-                    }
-                });
-                simulation.run_for(400 * MICROSECOND)?;
-                numbers.push([successor, third].map(|node| get_feed_number(simulation, node)));
-            }
-            receive_input(simulation, &mut readers, 20 * MILLISECOND)?;
-
-            let count_changes = |index: usize| {
-                numbers[100..].chunk_by(|left, right| left[index] == right[index]).count()
-            };
-            assert!(count_changes(0) <= 10 && count_changes(1) >= 50, "{numbers:?}");
-            assert_eq!(get_feed_number(simulation, successor), get_feed_number(simulation, leader));
-            Ok(())
-        });
     assert_eq!(violations, [""; 0]);
 }
 
