@@ -63,10 +63,20 @@ Both timeouts now grow by four round trips of the link. On five nodes at 20 Mbit
 | Longest cancel | 5.4 s | 0.9 s |
 | Until nothing was refused after the overload | 2 s | 1 s |
 
+## The library's timeouts
+
+On separate machines no gateway moved a session any more, but each session still disconnected twice. A lost packet on a quiet connection waits 200 ms for its retransmission, and then 400, so
+thousands of response timeouts passed. Each cost a handshake, which in turn timed out. While a process hears a gateway, one of its sessions in a second now leaves for a timeout, so a single broken connection
+is left as soon as before. The others wait for up to eight timeouts.
+
+With 6,000 sessions behind a member's link that is too slow for their reports, 1,040 timed out in the first 4 s, and now 17. One run each. That link had no relief, so 850 more left once the eight timeouts had passed.
+The Python library is unchanged.
+
 ## Costs
 
 - Under heavy traffic, sessions leave a faulty node 75 ms later at the default deadline. Leaderships leave as soon as before.
 - A delay or loss that begins within half a second of a rise in heavy traffic, or during a congestion, is acted on after 2 s. Pauses, cuts and kills are not affected.
+- If a path loses many connections of one process to a gateway but not all, most of them are left after 1.6 s instead of 0.2.
 - A load that creeps above one leader's bandwidth can still cause one hand-over.
 
 ## Do separate machines agree?

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** A node took the congestion of its own links for a fault, logged out every session and handed over its partitions. The other nodes got that traffic and thousands of TLS handshakes,
   and degraded in turn. The emptied node was fast again after 120 ms, so there was always a faster gateway.
 - **Fix.** A node [tells congestion from a fault](../network-congestion.md), and then moves nothing. That entry has the failed attempts and the costs.
-- **Test.** `moves_nothing_at_twice_the_load_that_the_network_carries` and the two tests after it, in `crates/lotus-sim/src/tests/congestion.rs`.
+- **Test.** `moves_no_session_at_twice_the_load_that_one_leader_carries` and `moves_no_session_when_the_load_creeps_above_the_bandwidth` in `crates/lotus-sim/src/tests/congestion.rs`.

@@ -15,13 +15,13 @@ pub(crate) const STEP_COUNT: u64 = 4;
 pub(crate) struct Timeout {
     step_ns: u64,
     step_end: u64,
-    remaining_step_count: u64,
+    step_count: u64,
 }
 
 impl Timeout {
     pub fn start(now: u64, duration_ns: u64) -> Self {
         let step_ns = duration_ns.div_ceil(STEP_COUNT).max(1);
-        Self { step_ns, step_end: now + step_ns, remaining_step_count: STEP_COUNT }
+        Self { step_ns, step_end: now + step_ns, step_count: 0 }
     }
 
     /// Returns the end of the current step.
@@ -35,16 +35,21 @@ impl Timeout {
     }
 
     pub fn has_advanced(&self) -> bool {
-        self.remaining_step_count < STEP_COUNT
+        self.step_count > 0
+    }
+
+    /// Returns how many times its whole duration has passed.
+    pub fn count_expiries(&self) -> u64 {
+        self.step_count / STEP_COUNT
     }
 
     /// Ends the current step if it is due, and returns whether the timeout has expired.
     pub fn advance(&mut self, now: u64) -> bool {
         if now >= self.step_end {
             self.step_end = now + self.step_ns;
-            self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
+            self.step_count += 1;
         }
-        self.remaining_step_count == 0
+        self.step_count >= STEP_COUNT
     }
 }
 

@@ -17,6 +17,8 @@ const REFUSAL_DEADLINE_COUNT: u64 = 10;
 /// How long a gateway that only refused counts as unstable. Its sessions have left, so it gives no
 /// new evidence until they return.
 const REFUSAL_INSTABILITY_NS: u64 = 15_000 * MILLISECOND;
+/// While a gateway is heard, one session in this time leaves it for a response timeout.
+const TIMEOUT_INTERVAL_NS: u64 = 1000 * MILLISECOND;
 
 static ABANDONMENT_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -70,6 +72,8 @@ pub(crate) struct Gateway {
     /// Whether `health` differs from its default.
     has_evidence: AtomicBool,
     is_probed: AtomicBool,
+    /// When [`admit_timeout`](Self::admit_timeout) last let a session leave while the gateway was heard.
+    timeout_time: Mutex<Option<u64>>,
     health: Mutex<Health>,
 }
 
@@ -85,8 +89,8 @@ impl Drop for ProbePermit {
 
 impl Gateway {
     pub(super) fn new(address: SocketAddr) -> Arc<Self> {
-        let (has_evidence, is_probed, health) = Default::default();
-        Arc::new(Self { address, has_evidence, is_probed, health })
+        let (has_evidence, is_probed, timeout_time, health) = Default::default();
+        Arc::new(Self { address, has_evidence, is_probed, timeout_time, health })
     }
 
     #[inline]
@@ -191,6 +195,20 @@ impl Gateway {
 
     pub fn record_suspicion(&self) {
         self.change_silence_level(SilenceLevel::Overdue, SilenceLevel::Suspected);
+    }
+
+    /// Returns whether a session whose response timeout has passed may leave. One late connection to
+    /// a gateway that is heard may be broken. Many mean congestion, to which their logins would add.
+    pub fn admit_timeout(&self, now: u64) -> bool {
+        if self.get_departure().is_some() {
+            return true;
+        }
+        let mut timeout_time = lock_mutex(&self.timeout_time);
+        let is_admitted = timeout_time.is_none_or(|time| now.abs_diff(time) >= TIMEOUT_INTERVAL_NS);
+        if is_admitted {
+            *timeout_time = Some(now);
+        }
+        is_admitted
     }
 
     /// Records that a response timeout has passed. It has no effect unless the gateway is suspected.

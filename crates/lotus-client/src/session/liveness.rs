@@ -8,6 +8,10 @@ use lotus_types::RequestId;
 /// as long, so a network that is always slow costs a few heartbeats per login.
 pub(super) const FIRST_REFINEMENT_DELAY_NS: u64 = MILLISECOND;
 
+/// A session leaves a gateway that others hear after this many response timeouts for one message.
+/// They cover three retransmissions by TCP.
+const MAX_TIMEOUT_COUNT: u64 = 8;
+
 /// The message whose response is awaited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Awaited {
@@ -140,7 +144,9 @@ impl Liveness {
             } else if *previous == Awaited::Outcome {
                 self.awaited = None;
                 self.next_heartbeat_time = now;
-            } else if timeout.advance(now) {
+            } else if timeout.advance(now)
+                && (timeout.count_expiries() >= MAX_TIMEOUT_COUNT || gateway.admit_timeout(now))
+            {
                 return Some(TimerAction::Disconnect);
             }
         }

@@ -36,7 +36,8 @@ pub struct SessionOptions {
     /// The session moves when its oldest request or heartbeat has had no response of any kind for
     /// this long plus two order deadlines, after which a gateway sends `Pending`. The default of
     /// 190 ms makes that 200 ms. A gateway that is completely silent is left much sooner by sessions
-    /// with a request, and after this time by the others.
+    /// with a request, and after this time by the others. While other sessions of the process hear the
+    /// gateway, only one of them moves in each second, and the rest wait up to eight times as long.
     pub response_timeout: Duration,
     /// Longest delay between connection attempts, 500 ms by default.
     pub max_backoff: Duration,

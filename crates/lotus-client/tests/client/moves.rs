@@ -97,6 +97,27 @@ fn announces_the_new_id_of_a_replace_that_its_connection_has_not_carried() {
 }
 
 #[test]
+fn moves_one_of_many_late_sessions_while_another_hears_their_gateway() {
+    let mut heard = Harness::log_in();
+    let mut late_sessions = [(); 5].map(|()| Harness::log_in());
+    for session in &mut late_sessions {
+        session.machine.set_directory(heard.machine.get_directory().clone());
+        session.send_order(0);
+    }
+    let mut count_moves_after = |duration_ms| {
+        for _ in 0..duration_ms {
+            let request_id = heard.send_order(0).request_id;
+            heard.deliver(create_refused(request_id));
+            heard.advance_time(MILLISECOND);
+            late_sessions.iter_mut().for_each(|session| session.advance_time(MILLISECOND));
+        }
+        late_sessions.iter().filter(|session| !session.events.is_empty()).count()
+    };
+
+    assert_eq!([190, 20, 900, 500].map(&mut count_moves_after), [0, 1, 1, 5]);
+}
+
+#[test]
 fn moves_an_idle_session_only_if_the_silence_lasts() {
     for has_recovered in [false, true] {
         let [mut detector, mut idle] = suspect_gateway();
