@@ -7,7 +7,6 @@ import struct
 import time
 from typing import NamedTuple
 
-END_OF_SESSION = 0xFFFF
 SO_RCVBUFFORCE = 33
 
 
