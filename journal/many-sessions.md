@@ -105,3 +105,36 @@ The full load ran three times on an idle host. The nodes were the same in all co
 | Refused, % | 21, 15, 7 | 29, 8, 5 | 18, 7, 21 |
 
 **The goal of a p99 of 10 ms is missed.** The kernel takes 12 of a generator's 16 µs, so eight have a tenth to spare at best. With ten they keep their schedule and the refusals remain: the nodes needed 38 to 48 µs per request, and their 18 shards have 36.
+
+## Why `quotes` collapses
+
+A profile at the full rate shows no queue that a better order of service would remove. The load's 13 processes leave each node two threads. While 77% of the requests were refused, both were saturated:
+74 and 58% of their time was in the kernel, about 16 µs for each order, and the profile is flat. Each of a node's 67,000 orders in a second needs its own read and send, **whether it is accepted or refused**.
+With everything applied, a node needs about 2.5 cores.
+
+| Option | Judgment |
+|---|---|
+| The kernel's receive timestamps | Not built. TCP reports the newest segment of a read, which is no [lower bound](io-loop.md). A quiet socket has one request, whose date is already within an iteration |
+| Read the newest input first | Not built. A cancel would wait in its socket as often as an order |
+| Hold a refusal until the session's next output | Not built. Only that saves a send, but a session sends every 150 ms. A gateway promises a response within two deadlines, and the libraries leave it after 200 ms |
+| The [gateway's credit](admission-credit.md#credits-that-share-a-bottleneck) | 5% on time on an idle host, where a busy one had 1% without it. 89% are still refused |
+
+## The driver's budgets
+
+One binary with switches, on an idle 32-core EPYC host. These are all runs with at most 0.1% of steal time. *Burst* is `microburst` for 5 s, with its p99 and the share that is late, and *goodput* the share on time.
+
+| Variant | Burst | Goodput |
+|---|---|---|
+| None | 5.7 ms, 1.85% | 21.3% |
+| B: busy sessions are read and written before quiet ones | 5.7, 1.76% | |
+| B, and R: a backlog of output delays no read | 5.4, 1.40% | |
+| R, with 24 reads and 12 writes in an iteration | 5.7, 1.56%; 5.3, 1.31%; with B 5.6, 1.59% | |
+| R, and shard 0 doubles its budgets and its interval for peers | 5.2, 1.21% | |
+| S: a turn's output to peers and to the log leaves before its background work | | 24.6% |
+| S, with three times the background budget | | 20.7% |
+| Sends to a member at most every 800 µs | | 22.9%; with S 24.1% |
+| R and S, with 8 reads and 8 writes | | 26.7% |
+
+**Only R is adopted, and only for the length of a burst:** in a lasting overload the responses would fall ever further behind. That bounded form is not timed.
+S and the larger budgets of shard 0 look promising, but each has a single run, and their cost to the opening second is not measured.
+With 500,000 requests/s from quiet sessions, the generators lagged by 70 to 420 ms in every variant. Shard 0's larger budgets refused 7% there, against 11 and 19%.

@@ -48,7 +48,7 @@ const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
 /// The budget of one iteration for all clients together, besides those of [`Pacing`].
 const MAX_CLIENT_READ_BYTES: usize = 256 << 10;
-/// While client output is backlogged, clients are read only in one of this many iterations. The
+/// While client output stays backlogged, clients are read only in one of this many iterations. The
 /// write budget then exceeds the read budget, so responses cannot fall ever further behind.
 const BACKLOG_READ_INTERVAL: usize = 4;
 const MAX_RESERVED_CONNECTIONS: usize = 1 << 18;
@@ -197,7 +197,9 @@ impl OsNetwork {
             self.schedule_retransmission(key);
         }
         self.read_peer_datagrams();
-        if !self.backlogged_iteration_count.is_multiple_of(BACKLOG_READ_INTERVAL) {
+        let iteration_count =
+            self.backlogged_iteration_count.saturating_sub(self.pacing.backlog_grace_count);
+        if !iteration_count.is_multiple_of(BACKLOG_READ_INTERVAL) {
             return 0;
         }
         self.datagrams.read_input(&mut self.read_buffer);

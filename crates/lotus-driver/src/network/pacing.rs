@@ -11,6 +11,9 @@ pub(crate) struct Pacing {
     /// The budgets of one iteration for all clients together.
     pub max_client_reads: u32,
     pub max_client_writes: usize,
+    /// A backlog of client output delays no read for this many iterations. The last requests of a
+    /// burst have further to go than its first responses.
+    pub backlog_grace_count: usize,
     /// Well below `max_client_reads`, because unread connections are evicted as unauthenticated.
     pub max_accepts_per_listener: usize,
     pub peer_send_interval_ns: u64,
@@ -22,6 +25,7 @@ impl Default for Pacing {
         Self {
             max_client_reads: 128,
             max_client_writes: 48,
+            backlog_grace_count: 3,
             max_accepts_per_listener: 16,
             peer_send_interval_ns,
         }
@@ -36,6 +40,7 @@ impl Pacing {
         Self {
             max_client_reads: 8,
             max_client_writes: 4,
+            backlog_grace_count: 24,
             max_accepts_per_listener: 2,
             peer_send_interval_ns,
         }
