@@ -176,6 +176,12 @@ The refusals themselves take 30% of the simulated threads at three times the cap
 On real processes, the gateway's credit and the lower bound of 50% changed `goodput` from a mean of about 4.5 ms to 3.3 ms. In the median interval of 10 ms, 0.6% of the admitted requests were late instead of about 30%.
 The same share of the offered ones, 19 to 21%, was on time. A bound of 60% had 23% on time, and 28% of the admitted ones late. One run each, on a busy host.
 
+On an idle host, in runs of 3 s, `sharded-overload` had 43, 44 and 52% on time, with a p99 of the cancels of 6.5 to 6.7 ms. Before, it was 35 to 45% and 8.1 to 10.6 ms.
+
+**A short peak paid for it.** With 16 nodes no partition's credit had ever reached 32 orders, so the gateway's credit is the first limit there. A front-loaded open, 1 s after the logins, refused 1 to 3% of its run while its mean stayed
+below the deadline, and 9 to 17% otherwise, or 30% with steal time. Its time goes to sockets, which a refusal does not save, so the target fell to 50% for little gain. The share of refusals now rises by at most 2 points in a round, and that target
+takes 25 rounds. This last change is timed only in the simulator, and the earlier code was not run on that host.
+
 ## What remains
 
 - The first 30 to 40 ms of an overload are late. The orders that were admitted meanwhile are canceled at the offered rate, which alone can exceed the capacity.

@@ -23,6 +23,8 @@ const FLOOD_RESERVE: u32 = 256;
 /// carry. Beyond the range it is constant, or a credit that has had more would keep taking more.
 const ORDER_PERCENTS: [u64; 2] = [90, 50];
 const REFUSED_PERCENTS: [u64; 2] = [15, 50];
+/// That percentage rises by at most this in a round, so a short peak keeps a high target.
+const MAX_REFUSED_STEP_PERCENT: u64 = 2;
 /// The target during a flood, which leaves room for the other firms' bursts.
 const FLOOD_PERCENT: u64 = 25;
 /// A flood is limited from this mean latency on, and any other load from the deadline. The target of
@@ -307,8 +309,9 @@ impl Credit {
             .map(|sum| sum.take() / response_count);
         let refused_count = u64::from(round.refused_count.take());
         let offered_count = refused_count + u64::from(round.admitted_count.take());
+        let refused_percent = 100 * refused_count / offered_count.max(1);
         self.refused_percent
-            .update(|mean| (3 * mean + 100 * refused_count / offered_count.max(1)) / 4);
+            .update(|mean| ((3 * mean + refused_percent) / 4).min(mean + MAX_REFUSED_STEP_PERCENT));
         let (is_flood, target_percent) = (conditions.is_flood, self.compute_target(conditions));
         // By Little's law, a saturated path has a latency in proportion to its load.
         let divide =
