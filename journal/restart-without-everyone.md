@@ -65,3 +65,6 @@ that bug's seed and 14,000,547,450, and an earlier 200,000 had 13,000,069,847 an
 
 Those four, and 9,100,883,095 of 0.4.0, have one cause, which is open. A leader of five demotes a blocked voter just as two others die, and before it suspects them. Its log then names four voters, of which two run,
 so the group waits for `force-recovery --majority-lost`. The simulated operator has already chosen the plain override.
+
+Group seeds 16,000,000,000 to 16,000,999,999 ran after the record had gained the [irrevocable position](bugs/second_disk_loss_discards_unconfirmed_entries.md) and the [peers' clocks](bugs/reverted_machine_loses_orders.md),
+and the [buffers of sent entries](bugs/restarted_leader_waits_for_dead_standby.md) could grow. None failed.

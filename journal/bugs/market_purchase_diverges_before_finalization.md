@@ -5,5 +5,9 @@ Status: open
 - **Found by** the fix of [that dependence](market_purchase_makes_replicas_diverge.md).
 - **Symptom.** Until the upgrade is finalized, a market purchase with cancel-resting above `max_order_notional` can have another outcome on a replica that has restarted. A later replay of such a command can differ from what was published. Neither outcome trades.
 - **Cause.** Logs of version 4 must keep their outcomes, and they do not say whether the leader had the firm's depth.
-- **Fix.** None yet. Either fixed answer renumbers some healthy log. A replay could try both answers, and pin the one that matches the next snapshot's digest; that was not built.
+- **No fix exists without later evidence.** A firm's fill-or-kill order builds its depth, and a snapshot follows. In one run node A keeps running, and in the other it restarts from that snapshot while it is a standby, which no log shows. A then becomes the leader, publishes its answer to the purchase, and dies before its next digest or snapshot. The survivors have the same log and snapshots, and the two runs need different answers.
+- **Designs that were not built.** Either fixed answer renumbers some healthy log.
+  - An amendment that pins the answer which matches the next snapshot's digest. 0.4.0 cannot read it, so it could be logged only after the finalization, whose snapshot already ends the divergence of restarted replicas. It would repair only replays of earlier entries whose recorded output is missing, and needs a replay of each such span for every combination of answers.
+  - Making the caches equal with a preceding command. No command of version 4 builds or drops a depth without a report.
+  - Refusing such purchases until the finalization. The leader cannot know the book at the command's turn, so it would refuse every market purchase with cancel-resting of a firm with both limits, although most have one outcome.
 - **Test.** `known_issue_market_purchase_diverges_before_finalization` in `lotus-ledger`.
