@@ -4,9 +4,7 @@
 //! if its subject depends on a command that it did not read.
 
 use crate::protection::{Job, JobKind, JobOwner, JobProgress, Requester};
-use crate::{
-    ApplyError, Books, Continuation, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step,
-};
+use crate::{ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step};
 use lotus_types::{
     CommandIds, CommandSubject, OperatorAction, ProtectionEvent, RestrictionChange,
     RestrictionOperation, RestrictionScope, Restrictions, TradingPhase, charge_reductions,
@@ -186,10 +184,7 @@ impl Ledger {
 
     /// Returns whether a halt or resumption of all instruments has reached only some.
     pub fn is_in_venue_pass(&self) -> bool {
-        [JobOwner::Halt, JobOwner::Resumption].into_iter().any(|owner| {
-            self.cancel_jobs.jobs.contains_key(&(owner, 0))
-                || matches!(self.continuation.as_deref(), Some(Continuation::JobSteps(steps)) if steps.is_working_for(owner))
-        })
+        self.has_job((JobOwner::Halt, 0)) || self.has_job((JobOwner::Resumption, 0))
     }
 
     /// Replaces an unfinished pass of the same kind.

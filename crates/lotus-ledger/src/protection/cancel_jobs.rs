@@ -128,7 +128,8 @@ impl Job {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CancelJobs {
-    /// It lacks the job whose step is being applied.
+    /// It lacks the job whose step is being applied. Whatever can run while the ledger is paused must use
+    /// [`Ledger::iterate_all_jobs`] or [`Ledger::has_job`].
     pub jobs: BTreeMap<JobKey, Job>,
     started_count: u64,
     /// Whether a session had orders of a firm that it had left, when the limits were set. A firm's
@@ -174,13 +175,6 @@ pub(crate) struct JobSteps {
     /// Whether the command has started the jobs.
     is_start: bool,
     current: Option<JobStep>,
-}
-
-impl JobSteps {
-    /// Returns whether a job of `owner` has its step now.
-    pub fn is_working_for(&self, owner: JobOwner) -> bool {
-        self.current.as_ref().is_some_and(|current| current.key.0 == owner)
-    }
 }
 
 /// One job's part of a command.
@@ -361,14 +355,26 @@ impl Ledger {
         self.start_job_steps(keys, max_count, true);
     }
 
+    fn find_current_job(&self) -> Option<(&JobKey, &Job)> {
+        let Some(Continuation::JobSteps(steps)) = self.continuation.as_deref() else { return None };
+        steps.current.as_ref().map(|current| (&current.key, &current.job))
+    }
+
+    /// Iterates over the unfinished jobs, including one in whose step the ledger has paused.
+    pub(crate) fn iterate_all_jobs(&self) -> impl Iterator<Item = (&JobKey, &Job)> {
+        self.cancel_jobs.jobs.iter().chain(self.find_current_job())
+    }
+
+    /// Returns whether [`iterate_all_jobs`](Self::iterate_all_jobs) has `key`.
+    pub(crate) fn has_job(&self, key: JobKey) -> bool {
+        self.cancel_jobs.jobs.contains_key(&key)
+            || self.find_current_job().is_some_and(|it| *it.0 == key)
+    }
+
     /// Returns whether an operator's command has started a job that is not complete.
     pub fn has_operator_job(&self, id: u64) -> bool {
-        let current = match self.continuation.as_deref() {
-            Some(Continuation::JobSteps(steps)) => steps.current.as_ref().map(|it| &it.job),
-            _ => None,
-        };
-        (self.cancel_jobs.jobs.values().chain(current)).any(
-            |job| matches!(job.requester, Requester::Operator { command_id } if command_id == id),
+        self.iterate_all_jobs().any(
+            |(_, job)| matches!(job.requester, Requester::Operator { command_id } if command_id == id),
         )
     }
 

@@ -90,7 +90,7 @@ impl Ledger {
 
     /// Returns the firms whose exposure still lacks live orders.
     pub(super) fn iterate_scanned_firms(&self) -> impl Iterator<Item = FirmId> {
-        self.cancel_jobs.jobs.values().filter_map(|job| match &job.kind {
+        self.iterate_all_jobs().filter_map(|(_, job)| match &job.kind {
             JobKind::Exposure(scan) => Some(scan.firm),
             _ => None,
         })
@@ -98,7 +98,7 @@ impl Ledger {
 
     /// Returns whether the exposure of `firm` still lacks live orders.
     pub fn is_scanning(&self, firm: FirmId) -> bool {
-        self.cancel_jobs.jobs.contains_key(&(JobOwner::Firm(firm), 0))
+        self.has_job((JobOwner::Firm(firm), 0))
     }
 
     /// Returns whether `action` has started a scan of `firm`, which will then answer it.

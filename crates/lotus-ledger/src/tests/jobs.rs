@@ -169,6 +169,41 @@ fn answers_a_first_credit_limit_with_the_exposure_of_all_live_orders() {
 }
 
 #[test]
+fn confirms_no_first_limit_at_any_pause_of_its_scan() {
+    let limits = RiskLimits { max_traded_notional: 1_000_000, ..RiskLimits::default() };
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+    for mut command in [
+        Command::Protection(ProtectionCommand::SetDefaultLimits(limits)),
+        create_protection(11, ProtectionAction::SetLimit { risk_group, kind, value: 1_000_000 }),
+    ] {
+        let mut replay = create_venue(LAST + 1);
+        let setup = [
+            Command::SetRules(5),
+            Command::Credit(crate::CreditCommand::SetInitialShare(TOTAL_CREDIT_SHARE as u64 / 2)),
+            Command::Market(MarketCommand::SetWorkLimits(LIMITS)),
+            create_mass_quote(10, 0..LAST + 1, [(90, 2), (110, 2)]),
+        ];
+        apply_commands(&mut replay, setup);
+        let (scope, mut pause_count) = (RiskScope::from_firm(FirmId(1)), 0);
+        while pause_count == 0 || replay.ledger.has_cancel_jobs() {
+            let (index, data) = create_entry(&replay, [std::mem::replace(&mut command, STEP)]);
+            let Replay { ledger, books } = &mut replay;
+            while ledger.applied_index < index {
+                ledger.apply_entry_slice(index, &data, books, &mut (), || true).unwrap();
+                let check = ledger.iterate_limit_checks().next().unwrap();
+                let is_confirmed =
+                    ledger.list_deficits(check).is_some_and(|it| !it.contains(&scope));
+                let open_value = ledger.get_risk_state(scope).open_value;
+                assert!(!is_confirmed || open_value == Price(20 * 2 * (90 + 110)), "{open_value}");
+                pause_count += 1;
+            }
+        }
+        let check = replay.ledger.iterate_limit_checks().next().unwrap();
+        assert_eq!(replay.ledger.list_deficits(check), Some(Vec::new()));
+    }
+}
+
+#[test]
 fn declines_an_order_near_a_stop_only_if_its_cascade_could_reach_a_selected_order() {
     // More orders than a search of the book visits.
     for other_count in [0, 300] {
