@@ -27,6 +27,7 @@ Each further rule closed a case that the simulator or three real nodes showed:
 | One leader is saturated from 90% of its capacity | Its sessions moved | Under heavy traffic the leaderships leave first, as an experiment. The sessions follow only if the symptoms stay |
 | A fault begins together with a rise | It was never detected | After 2 s in which one node alone is impaired, the same experiment starts |
 | On a busy host the node's own stalls interrupt the evidence of a delay | One of two real delays counted as a gradual queue, for good | Only a short round trip ends a run of slow ticks |
+| The logins of 15,000 sessions precede a limit on the links | One node took a rate far below its earlier peak for lost bandwidth, and moved 192 sessions | A rate above that of just before is no loss of bandwidth |
 | The simulator's faults begin 100 ms after its flow of 650 kB/s | They counted as load | Traffic below 1 MiB/s explains nothing. 512 KiB/s was too low |
 
 **Wrong guess:** that the neighbors' speeds alone would do. They are medians, and they travel behind the congestion.

@@ -203,6 +203,16 @@ mod tests {
     }
 
     #[test]
+    fn finds_congestion_after_a_rise_that_stays_far_below_an_earlier_peak() {
+        let [peak_ticks, base_ticks] =
+            [10, 1].map(|it| [(Some(100), false, it * HEAVY_LENGTH); 70]);
+        let rising_ticks = [false, false, true].map(|it| (Some(8000), it, 2 * HEAVY_LENGTH));
+
+        let ticks = [&peak_ticks[..], &base_ticks, &rising_ticks].concat();
+        assert_eq!(diagnose_ticks(&ticks), Diagnosis::Congestion);
+    }
+
+    #[test]
     fn finds_congestion_in_a_gradual_delay_or_after_a_rise_of_the_traffic() {
         let gradual_ticks = [1400, 1800, 2200, 2600, 3000, 3400]
             .map(|round_trip_us| (Some(round_trip_us), round_trip_us == 3400, HEAVY_LENGTH));

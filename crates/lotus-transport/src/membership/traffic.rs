@@ -59,11 +59,11 @@ impl TrafficHistory {
     }
 
     /// Returns whether the traffic could saturate working links. Those that carry far less than they
-    /// once did have lost their bandwidth.
+    /// once did, and no more than just before, have lost their bandwidth.
     pub fn is_heavy(&self) -> bool {
+        let rate: u64 = self.compute_rates(self.window, Duration::ZERO).iter().sum();
         self.compute_peak_rate() > MIN_SATURATING_RATE
-            && self.compute_rates(self.window, Duration::ZERO).iter().sum::<u64>()
-                > self.proven_rate / 2
+            && rate > (self.proven_rate / 2).min(self.base_rates.iter().sum())
     }
 
     /// Returns the rate of the busier direction in the last window.
