@@ -47,6 +47,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The cost of each event in a long command](long-commands.md)
 - [Mass cancel: one command that pauses](mass-cancel.md)
 - [Large mass cancels are jobs, and an order's fills have a limit](cancel-jobs.md)
+- [Long commands run as jobs](jobs.md)
 - [Replays are shared, fair and bounded](fair-replays.md)
 
 ## Books and the trading day

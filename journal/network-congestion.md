@@ -84,3 +84,22 @@ The Python library is unchanged.
 
 One host cannot show whether these rules hold where the network's limit is that of real machines, with their own queues and jitter. Six nodes and four load machines, with eight cores each, TLS and
 `order_deadline=100ms`, saturated at about 500,000 requests/s of `steady` under 0.4.0. The question: at twice that, is 75% of the capacity still accepted, does any session move, and is the earlier load served again within 2 s?
+
+**They do not.** The collapse is gone, but sessions still move, and recovery takes longer than 2 s. A base load of 39,600 sessions ran for 50 s, and 19,600 more sessions raised the total to 1 million
+requests/s for 12 s. Each row is one run. The two sets of machines differ in speed, their network is tunnelled, and the load machines had up to 39% of steal time. Rates are thousands of answers per second.
+
+| Machines; base load | Build | Base load before | Total in the overload's last seconds | Base load at the run's end | Disconnects of the base load | Changes of leader |
+|---|---|---|---|---|---|---|
+| first; 400 | 0.4.0 | 155 to 310 | about 370 | 355 | 146,301 | 53 |
+| first; 400 | `18ebec15` | 365 to 400 | about 800 | 385 | 82,714 | 10 |
+| second; 300 | 0.4.0 | 130 to 220 | about 450 | 260 | 178,831 | 102 |
+| second; 300 | `18ebec15` | 185 to 270 | about 530 | 270 | 121,819 | 14 |
+| second; 300 | `a20783e1` | 155 to 295 | about 320 | 205 | 99,608 | 33 |
+
+The four load machines started their overloads up to 20 s apart, so the totals are approximate. Only the last run's history was checked: 12.1 million requests, and no violation.
+
+- On the first machines no gateway moved a session for its links. The Rust library's response timeout did, which `f06e0b2e` then paced.
+- The second machines could not carry even the base load. In the last run the nodes logged 88 pauses of their own process, and 12 diagnoses of a confirmed fault. `0fd0a416` removed one cause of such a diagnosis, and was not run there.
+- Whether the last row is worse than the one before it because of the build or the hosts is unknown.
+
+The remainder is listed with [overload_causes_elections](bugs/overload_causes_elections.md).

@@ -1,6 +1,6 @@
 # A container's move to another host went unmarked
 
-Status: fixed
+Status: narrowed
 
 - **Found by** the independent test of the replication area.
 - **Symptom.** `resume-without` asked nothing after a container's data was copied to another host, and [a return to the first host](resume_without_lets_old_disk_vote.md) filled an order twice.
@@ -10,4 +10,4 @@ Status: fixed
 - **Second fix.** A block-level copy between two clones of a virtual machine, with one machine id and host name, still looked like a reboot. The hash now also covers what a hypervisor gives each clone anew: the addresses of the network devices, and the firmware's UUID if the user can read it. Where `/sys` shows neither, as for an unprivileged container with its own network, it covers the boot id.
   - Rejected: always using the boot id. Every `resume-without` after a power cut would need the option, and an option that is always given no longer makes anyone check.
   - A copy of the whole machine that keeps even those addresses equals a reboot in every byte. It is a restored copy, which `--disks-are-current` [denies falsely](resume_without_trusts_old_disks.md).
-- **Tests.** `distinguishes_clones_with_one_machine_id`, `marks_a_copy_at_the_same_path_as_moved` and `reads_no_machine_id_from_a_missing_or_empty_file`. The overlay case has no test.
+- **Tests.** `distinguishes_clones_with_one_machine_id`, `marks_a_copy_at_the_same_path_as_moved` and `reads_no_machine_id_from_a_missing_or_empty_file`. The overlay case has no test, and no real clone was tried. The known-issue script `container_move_is_not_marked.py` shows the clone that keeps its addresses.
