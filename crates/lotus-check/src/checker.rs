@@ -161,7 +161,9 @@ impl PartitionChecker {
                 }
             }
             JournalRecord::RulesVersion(version) => self.model.set_rules_version(*version),
-            JournalRecord::MarketPhase(_, phase) => self.model.day.market_phase = *phase,
+            &JournalRecord::MarketPhase(timestamp, phase) => {
+                self.model.check_market_phase(timestamp, phase, &mut self.violations);
+            }
             JournalRecord::DayEnded(boundary) => {
                 self.model.check_day_boundary(boundary, &mut self.violations);
             }

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
-    /// Log timestamp of the last request.
+    /// Log timestamp of the last request, market phase or day boundary.
     last_timestamp: Timestamp,
     pub(crate) rules_version: u16,
     pub(crate) protection: ProtectionModel,
@@ -110,17 +110,38 @@ impl JournalModel {
         self.track_limited_firms();
     }
 
+    /// Checks that the log time decreases only by a clock correction between two days.
+    fn check_timestamp(
+        &mut self,
+        timestamp: Timestamp,
+        record: &impl std::fmt::Debug,
+        violations: &mut Violations,
+    ) {
+        const MIN_CORRECTION_NS: u64 = 60_000_000_000;
+        let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
+        let decrease = previous.0.saturating_sub(timestamp.0);
+        let may_correct_time = self.rules_version >= 5 && self.day.is_awaiting_open;
+        if decrease > 0 && !(may_correct_time && decrease >= MIN_CORRECTION_NS) {
+            add_violation!(violations, "log timestamp decreases from {previous} at {record:?}");
+        }
+    }
+
+    pub(crate) fn check_market_phase(
+        &mut self,
+        timestamp: Timestamp,
+        phase: TradingPhase,
+        violations: &mut Violations,
+    ) {
+        self.check_timestamp(timestamp, &(timestamp, phase), violations);
+        self.day.market_phase = phase;
+        self.day.is_awaiting_open &= phase == TradingPhase::Closed;
+    }
+
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
         self.check_output_complete(violations);
         self.quotes.check_complete(violations);
         let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
-        let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
-        // Between two days, the log time returns to corrected clocks. Leaders differ by at most 2 s.
-        let is_correction = self.day.may_correct_time && timestamp.0 + 2_000_000_000 < previous.0;
-        self.day.may_correct_time &= self.day.market_phase == lotus_types::TradingPhase::Closed;
-        if timestamp < previous && !(is_correction && self.rules_version >= 5) {
-            add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
-        }
+        self.check_timestamp(timestamp, applied, violations);
         if let Some(stop) =
             self.books.get(&request.symbol).and_then(ReferenceBook::find_triggered_stop)
         {
@@ -277,6 +298,7 @@ impl JournalModel {
         violations: &mut Violations,
     ) {
         self.check_output_complete(violations);
+        self.check_timestamp(boundary.timestamp, boundary, violations);
         self.protection.end_day();
         self.risk.reset_traded_values();
         self.cancel_jobs.check_day_end(violations);

@@ -10,8 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Default)]
 pub(crate) struct DayModel {
     pub(crate) market_phase: TradingPhase,
-    /// Whether no request has reached an open market since the last end of day.
-    pub(crate) may_correct_time: bool,
+    /// Whether the market has stayed closed since a day ended.
+    pub(crate) is_awaiting_open: bool,
     last_day_number: u32,
     /// The instruments whose current day has ended.
     ended_symbols: FxHashSet<Symbol>,
@@ -100,7 +100,7 @@ impl DayModel {
         last_feed_number: u64,
         books: &FxHashMap<Symbol, ReferenceBook>,
     ) -> Option<&'static str> {
-        self.may_correct_time = true;
+        self.is_awaiting_open = true;
         let ended_symbols = std::mem::take(&mut self.ended_symbols);
         let has_ended = |symbol: &Symbol| symbol.is_reserved() || ended_symbols.contains(symbol);
         if std::mem::replace(&mut self.last_day_number, boundary.day_number) >= boundary.day_number

@@ -42,6 +42,32 @@ fn requires_each_instrument_to_end_each_day_once_after_its_expiry() {
 }
 
 #[test]
+fn allows_a_timestamp_decrease_only_of_a_minute_between_days_from_rules_version_5() {
+    const MINUTE_NS: u64 = 60_000_000_000;
+    // The day boundary and the following `phases` are `decrease_ns` later than the final request.
+    let create_history = |rules_version, decrease_ns, phases: &[TradingPhase]| {
+        let mut history = History::with_close(&[1, 2]);
+        history.apply_control(BookControl::EndDay);
+        history.journal.push(JournalRecord::RulesVersion(rules_version));
+        history.add_boundary(1, 8);
+        let timestamp = Timestamp(LOG_TIME.0 + decrease_ns);
+        let Some(JournalRecord::DayEnded(boundary)) = history.journal.last_mut() else {
+            unreachable!()
+        };
+        boundary.timestamp = timestamp;
+        history.journal.extend(phases.iter().map(|&it| JournalRecord::MarketPhase(timestamp, it)));
+        history.submit_request(MAKER, create_order(3, Side::Buy, 100, 10));
+        history
+    };
+    let violation = "log timestamp decreases";
+    create_history(5, MINUTE_NS, &[]).assert_correct();
+    create_history(5, MINUTE_NS - 1, &[]).assert_violation(violation);
+    create_history(4, MINUTE_NS, &[]).assert_violation(violation);
+    create_history(5, MINUTE_NS, &[Continuous]).assert_violation(violation);
+    create_history(5, MINUTE_NS, &[OpeningAuction, Closed]).assert_violation(violation);
+}
+
+#[test]
 fn detects_an_expiry_during_trading_or_of_a_good_till_cancel_order() {
     let mut history = History::with_trade();
     history.expire_order(MAKER, 1);
