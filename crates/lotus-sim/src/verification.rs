@@ -279,6 +279,7 @@ impl Simulation {
             }
             violations
                 .extend(self.check_expired_numbers(partition).err().map(|error| error.to_string()));
+            let is_complete = !self.is_awaiting_operator(partition);
             for reader in self.subscribers.iter().flat_map(|subscriber| &subscriber.trade_reader) {
                 let get_scope = |index| {
                     (self.plan.get_firm(index), self.plan.get_permissions(index).risk_group)
@@ -288,16 +289,13 @@ impl Simulation {
                         (get_scope(index as usize), get_scope(0));
                     firm == own_firm && (own_group.0 == 0 || group == own_group)
                 };
-                violations.extend(reader.check_trades((partition, journal), is_own).err());
+                violations
+                    .extend(reader.check_trades((partition, journal), is_complete, is_own).err());
             }
             let recording = self.recording.get_partition(partition);
             let mut checker = PartitionChecker::new(partition, recording, options);
             journal.iter().for_each(|record| checker.check_record(record));
-            let result = if self.is_awaiting_operator(partition) {
-                checker.finish_prefix()
-            } else {
-                checker.finish()
-            };
+            let result = if is_complete { checker.finish() } else { checker.finish_prefix() };
             self.request_count += result.request_count;
             violations.extend(result.violations);
         }

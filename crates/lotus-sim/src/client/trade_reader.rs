@@ -76,10 +76,12 @@ impl TradeReader {
     }
 
     /// Checks that the pages are a prefix of the trades in `journal` whose session `is_own`, and have all
-    /// of each day whose end they have stated.
+    /// of each day whose end they have stated. If `is_journal_complete` is false, they may continue
+    /// beyond its end.
     pub fn check_trades(
         &self,
         (partition, journal): (PartitionId, &[JournalRecord]),
+        is_journal_complete: bool,
         is_own: impl Fn(SessionId) -> bool,
     ) -> Result<(), String> {
         let Some(Progress { ended_day_number, trades, .. }) = self.partitions.get(&partition)
@@ -111,6 +113,36 @@ impl TradeReader {
         let error = || {
             format!("trade {index} of partition {partition} is {actual:?}, expected {expected:?}")
         };
-        (actual.is_none() && index >= min_count).then_some(()).ok_or_else(error)
+        let is_beyond_journal = expected.is_none() && !is_journal_complete;
+        (is_beyond_journal || actual.is_none() && index >= min_count)
+            .then_some(())
+            .ok_or_else(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_types::{OrderId, RejectReason, RequestId, Symbol, Timestamp};
+
+    #[test]
+    fn allows_a_trade_beyond_the_journal_only_if_the_journal_is_incomplete() {
+        let credentials =
+            lotus_client::Credentials { session: SessionId(0), secret: crate::plan::SECRET };
+        let addresses = vec![crate::network::get_address(0, crate::network::Service::Itch)];
+        let mut reader = TradeReader::new(1, SubscriberOptions::new(addresses, credentials));
+        let (request_id, order_id) = (RequestId(1), OrderId(1));
+        let kind =
+            ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownSymbol };
+        let report =
+            Report { number: 1, timestamp: Timestamp(0), symbol: Symbol(*b"S0\0\0\0\0\0\0"), kind };
+        let progress = Progress { trades: vec![(1, SessionId(0), report)], ..Progress::default() };
+        reader.partitions.insert(PartitionId(0), progress);
+
+        let actual = [true, false].map(|is_complete| {
+            reader.check_trades((PartitionId(0), &[]), is_complete, |_| true).is_ok()
+        });
+
+        assert_eq!(actual, [false, true]);
     }
 }
