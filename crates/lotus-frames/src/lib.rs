@@ -75,12 +75,6 @@ pub enum FrameHeader {
     /// The sender knows that its site was not superseded in this epoch. Nothing follows. It is sent
     /// from cluster version 5 on.
     SiteConfirmation(u64),
-    /// From a new leader to the other voters, which answer with a `DigestVote`. Nothing follows. It is
-    /// sent from cluster version 5 on.
-    DigestQuery(PartitionId, OutputDigest),
-    /// The digest of a query, and whether the sender's equals it, if the sender applies the log. Nothing
-    /// follows.
-    DigestVote(PartitionId, OutputDigest, Option<bool>),
 }
 
 /// A leader's [digest](lotus_ledger::Ledger::compute_output_digest) at the end of an entry.

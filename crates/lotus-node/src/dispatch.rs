@@ -32,8 +32,6 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
             FrameHeader::Upstream(StreamId { partition, .. })
             | FrameHeader::SkipVote(partition, _)
             | FrameHeader::OutputDigest(partition, _)
-            | FrameHeader::DigestQuery(partition, _)
-            | FrameHeader::DigestVote(partition, ..)
             | FrameHeader::PeerReplay(partition)
             | FrameHeader::Credit(partition)
             | FrameHeader::RetentionReport(partition),
@@ -115,17 +113,7 @@ impl Dispatcher {
             }
             FrameHeader::OutputDigest(partition, digest) => {
                 (self.partitions.find_partition(partition)?.applier)
-                    .call(|applier, _| applier.handle_digest(digest, None))
-                    .map(Ok)
-            }
-            FrameHeader::DigestQuery(partition, digest) => {
-                (self.partitions.find_partition(partition)?.applier)
-                    .call(|applier, _| applier.handle_digest_query(from, digest))
-                    .map(Ok)
-            }
-            FrameHeader::DigestVote(partition, digest, is_equal) => {
-                (self.partitions.find_partition(partition)?.applier)
-                    .call(|applier, _| applier.handle_digest_vote(from, digest, is_equal))
+                    .call(|applier, _| applier.handle_digest(digest))
                     .map(Ok)
             }
             FrameHeader::Credit(partition) => {

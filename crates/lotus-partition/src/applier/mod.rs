@@ -1,6 +1,5 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
-mod digest_votes;
 pub(crate) mod digests;
 mod generation;
 mod lag;
@@ -65,7 +64,6 @@ pub struct Applier {
     generation_proposal: Option<(u64, generation::Proposal)>,
     replays: Replays,
     skip_votes: SkipVotes,
-    digest_votes: digest_votes::DigestVotes,
 }
 
 impl Partition {
@@ -93,7 +91,6 @@ impl Applier {
             generation_proposal: None,
             replays: Replays::default(),
             skip_votes: SkipVotes::default(),
-            digest_votes: digest_votes::DigestVotes::default(),
             partition,
         }
     }
@@ -222,7 +219,6 @@ impl Applier {
         if let (Some(leader), Some(state)) = (&self.leader, self.get_state()) {
             leader.propose_rules(&state.ledger);
         }
-        self.tick_digest_votes();
         self.request_digest();
     }
 
@@ -254,8 +250,6 @@ impl Applier {
             return Ok(());
         } else if self.is_generation_due() {
             return self.propose_generation(term, context);
-        } else if !self.check_digest_votes(term) {
-            return Ok(());
         }
         if let Phase::Running(state) = &self.phase {
             let (partition, requests) =
@@ -320,10 +314,7 @@ impl Applier {
         self.replays.reset(&self.partition);
         self.lag = lag::ApplyLag::default();
         self.partition.group.set_eligible(false);
-        if !self.partition.has_different_output.get()
-            && self.partition.find_stop().is_none()
-            && self.digest_votes.discard_jobs.is_empty()
-        {
+        if !self.partition.has_different_output.get() && self.partition.find_stop().is_none() {
             self.start_capture(None);
         }
     }
@@ -355,9 +346,6 @@ impl Applier {
     }
 
     fn poll_rebuild(&mut self, context: &mut Context<Self>) -> Outcome {
-        if !self.digest_votes.discard_jobs.is_empty() {
-            self.poll_discard_jobs();
-        }
         let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
         let Some(result) = job.try_take() else { return Ok(()) };
         let partition = &self.partition;

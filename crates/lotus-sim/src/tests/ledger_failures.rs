@@ -138,78 +138,6 @@ fn starts_the_owner_of_an_idle_instrument_for_a_fault() {
     );
 }
 
-/// Pauses the leader, and gives the standby at `offset` from it other output before the election. With
-/// `is_lasting`, a rebuild does not repair that. Returns the leader, that standby and the other.
-fn corrupt_standby_before_election(
-    simulation: &mut Simulation,
-    offset: usize,
-    is_lasting: bool,
-) -> [usize; 3] {
-    let leader = simulation.find_leader(PARTITION).unwrap();
-    let nodes = [0, offset, 3 - offset].map(|offset| (leader + offset) % 3);
-    simulation.start_fault(&Fault::Pause { nodes: vec![leader] });
-    if is_lasting {
-        simulation.nodes[nodes[1]].access_partition(simulation.now, PARTITION, |node| {
-            let partition = node.find_partition(PARTITION).unwrap();
-            partition.applier.call(|applier, _| applier.corrupt_later_digests()).unwrap();
-        });
-    } else {
-        corrupt_digest(simulation, nodes[1]);
-    }
-    nodes
-}
-
-#[test]
-fn repairs_whichever_of_two_survivors_has_other_output_at_an_election() {
-    for (offset, snapshot_interval_bytes) in [(1, 256), (2, 256), (1, 1 << 20), (2, 1 << 20)] {
-        run_cluster(
-            (3, 1),
-            |plan| plan.venue.snapshot_interval_bytes = snapshot_interval_bytes,
-            |simulation| {
-                simulation.run_for(SECOND)?;
-                let [leader, ..] = corrupt_standby_before_election(simulation, offset, false);
-                simulation.run_for(2 * SECOND)?;
-
-                simulation.end_fault(&Fault::Pause { nodes: vec![leader] });
-                simulation.run_for(2 * SECOND)?;
-
-                for node in 0..3 {
-                    assert!(get_replica(simulation, node).phase.is_running(), "node {node}");
-                }
-                simulation.wait_until_healthy()
-            },
-        );
-    }
-}
-
-#[test]
-fn stops_only_the_replica_with_a_lasting_difference_if_the_old_leader_returns_to_vote() {
-    for offset in [1, 2] {
-        run_cluster(
-            (3, 1),
-            |_| {},
-            |simulation| {
-                let nodes = corrupt_standby_before_election(simulation, offset, true);
-                let get_term =
-                    |simulation: &Simulation| get_replica(simulation, nodes[1]).replica.term;
-                let term = get_term(simulation);
-                while get_term(simulation) == term {
-                    simulation.run_for(MILLISECOND)?;
-                }
-                simulation.run_for(50 * MILLISECOND)?;
-
-                simulation.end_fault(&Fault::Pause { nodes: vec![nodes[0]] });
-                simulation.run_for(3 * SECOND)?;
-
-                let actual = nodes.map(|node| get_replica(simulation, node).phase.is_running());
-                assert_eq!(actual, [true, false, true]);
-                restart_nodes(simulation, &[nodes[1]], None);
-                simulation.wait_until_healthy()
-            },
-        );
-    }
-}
-
 #[test]
 #[should_panic(expected = "the replica with the right output has stopped")]
 fn known_issue_wrong_standby_escapes_digest() {
@@ -218,14 +146,16 @@ fn known_issue_wrong_standby_escapes_digest() {
             (3, 1),
             |_| {},
             |simulation| {
-                let [leader, wrong_node, right_node] =
-                    corrupt_standby_before_election(simulation, offset, true);
-                simulation.run_for(3 * SECOND)?;
+                let leader = simulation.find_leader(PARTITION).unwrap();
+                simulation.start_fault(&Fault::Pause { nodes: vec![leader] });
+                simulation.run_for(20 * MILLISECOND)?;
+                corrupt_digest(simulation, (leader + offset) % 3);
+                simulation.run_for(2 * SECOND)?;
 
-                let phase = get_replica(simulation, right_node).phase;
+                let phase = get_replica(simulation, (leader + 3 - offset) % 3).phase;
                 assert!(phase.is_running(), "the replica with the right output has stopped");
                 simulation.end_fault(&Fault::Pause { nodes: vec![leader] });
-                restart_nodes(simulation, &[wrong_node], None);
+                restart_nodes(simulation, &[(leader + offset) % 3], None);
                 simulation.wait_until_healthy()
             },
         );
