@@ -4,7 +4,6 @@ These failed at `0406d895`, among about 4,400 new seeds. Any change of timing mo
 
 | Seed | Symptom | Evidence |
 |---|---|---|
-| 5677, 6189 | A MoldUDP64 receiver never gets a session's end or a first message | Both have `retained_day_count = 0` and days of about a second, and pass without retention. A re-request for a removed day gets no answer, and the checker excuses only SoupBinTCP's `Expired`. A directed test failed in its setup |
 | 4449 | Two followers stay `Stalled` | They advance, but stay at the plan's `max_backlog_bytes` of 15,456, with archive batches of 483 bytes and a snapshot every 1,207. It passes with four times the backlog or the batch |
 
 Each of these experiments also changes the timing, so they are evidence and not proof.

@@ -9,6 +9,7 @@ pub const MAX_PACKET_LENGTH: usize = 1400;
 /// The `count` of a packet that ends its session.
 pub const END_OF_SESSION: u16 = 0xffff;
 const HEADER_LENGTH: usize = 20;
+const EXPIRY_SUFFIX: &[u8] = b"expired";
 
 /// The start of a downstream packet. By itself it is a heartbeat, an end of session or, in the
 /// other direction, a re-request.
@@ -49,6 +50,17 @@ impl Header {
 pub fn encode_truncation(session: SessionName) -> Vec<u8> {
     let mut packet = Vec::new();
     Header { session, sequence: 0, count: END_OF_SESSION }.encode(&mut packet);
+    packet
+}
+
+/// Returns the packet which says that the venue no longer retains message `sequence` of `session`.
+///
+/// MoldUDP64 has no negative answer. This is a heartbeat that precedes the message, so it tells a
+/// receiver that does not know the suffix nothing false.
+pub fn encode_expiry(session: SessionName, sequence: u64) -> Vec<u8> {
+    let mut packet = Vec::new();
+    Header { session, sequence, count: 0 }.encode(&mut packet);
+    packet.extend_from_slice(EXPIRY_SUFFIX);
     packet
 }
 

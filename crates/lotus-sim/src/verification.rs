@@ -3,11 +3,10 @@
 use crate::client::Subscriber;
 use crate::diagnostics::Position;
 use crate::fault::Fault;
-use crate::market_data::{check_streams, remove_expired_records};
+use crate::market_data::{check_expiry, check_streams};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, CreditChecker, PartitionChecker};
-use lotus_client::StreamEvent;
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
@@ -313,15 +312,10 @@ impl Simulation {
         for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
             if let Some(receivers) = &self.receivers {
                 let day_number = self.get_market_status(partition).map(|status| status.day_number);
-                let mut records = receivers.list_records(partition);
-                let is_expired = |event: &_| matches!(event, StreamEvent::Expired(_));
-                if records.iter().any(|record| record.events.last().is_some_and(is_expired)) {
+                let records = receivers.list_records(partition);
+                for position in records.iter().filter_map(|record| record.expired_position) {
                     let journals = self.open_journals().map_err(|error| error.to_string())?;
-                    remove_expired_records(
-                        &mut records,
-                        journal,
-                        journals.get_start_index(partition),
-                    );
+                    check_expiry(position, journal, journals.get_start_index(partition))?;
                 }
                 check_streams(&records, journal, day_number)
                     .map_err(|cause| format!("channel {partition}: {cause}"))?;

@@ -56,7 +56,7 @@ pub enum StreamEvent {
     /// A restore or a forced recovery has truncated the session, and the receiver has stopped. Its
     /// last messages may be void. Start again in the current session, with empty books.
     HistoryChanged(SessionName),
-    /// A replica no longer retains this message, no other node has served it, and the receiver has
-    /// stopped. Start from a snapshot or a later position.
+    /// The venue no longer retains this message, and the receiver has stopped.
+    /// Start from a snapshot or a later position.
     Expired(StreamPosition),
 }

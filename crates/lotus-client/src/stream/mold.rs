@@ -3,7 +3,7 @@
 use super::{StreamEvent, StreamPosition};
 use crate::machine::MILLISECOND;
 use lotus_itch::SessionName;
-use lotus_itch::mold::{END_OF_SESSION, Header, Packet, encode_truncation};
+use lotus_itch::mold::{END_OF_SESSION, Header, Packet, encode_expiry, encode_truncation};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -31,7 +31,7 @@ pub struct MoldReceiver {
     request_time: Option<u64>,
     /// The timeout of the request that is in flight.
     request_timeout: Option<u64>,
-    /// Whether a fork has truncated the session.
+    /// Whether a fork has truncated the session, or the next message has expired.
     is_stopped: bool,
 }
 
@@ -63,10 +63,15 @@ impl MoldReceiver {
             return;
         }
         let Ok(packet) = Packet::decode(datagram) else {
-            if datagram == encode_truncation(self.next_position.session) {
-                (self.is_stopped, self.request_time) = (true, None);
-                events.push(StreamEvent::HistoryChanged(self.next_position.session));
+            let StreamPosition { session, sequence } = self.next_position;
+            if datagram == encode_truncation(session) {
+                events.push(StreamEvent::HistoryChanged(session));
+            } else if datagram == encode_expiry(session, sequence) {
+                events.push(StreamEvent::Expired(self.next_position));
+            } else {
+                return;
             }
+            (self.is_stopped, self.request_time) = (true, None);
             return;
         };
         let Header { session, sequence, count } = packet.header;

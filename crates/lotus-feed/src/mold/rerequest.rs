@@ -1,6 +1,6 @@
 //! Answers each permitted re-request with one packet.
 //!
-//! A request that cannot be answered is dropped. The receiver repeats it, here or at another replica.
+//! A request that cannot be answered now is dropped. The receiver repeats it, here or at another replica.
 
 use super::line::{build_packet, encode_session_end};
 use super::rate_limit::RateLimit;
@@ -8,7 +8,7 @@ use super::{Endpoint, MoldOptions};
 use crate::FeedServer;
 use crate::cursor::{Cursor, Wait};
 use ipnet::IpNet;
-use lotus_itch::mold::{Header, encode_truncation};
+use lotus_itch::mold::{Header, encode_expiry, encode_truncation};
 use lotus_itch::{Content, SessionName};
 use lotus_runtime::Time;
 use std::collections::BTreeMap;
@@ -40,16 +40,18 @@ impl Request {
         let position = session.convert_to_position(header.sequence);
         cursor.position = position;
         let end_position = position.saturating_add(header.count.into());
-        let wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
+        let mut wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
         if wait == Wait::History && cursor.position == position && now < self.expiry_time {
             cursor.request_history(None);
             // The task may be a finished one.
-            build_packet(&mut endpoint.buffer, cursor, &session, end_position);
+            wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
         }
         if cursor.position > position {
             endpoint.socket.send_to(&endpoint.buffer, source);
         } else if position >= session.positions.end {
             endpoint.socket.send_to(&encode_session_end(&session), source);
+        } else if wait == Wait::Expired {
+            endpoint.socket.send_to(&encode_expiry(header.session, header.sequence), source);
         } else {
             return cursor.is_awaiting_task();
         }

@@ -43,7 +43,11 @@ impl Receivers {
         for partition in plan.iterate_partitions() {
             let create_record = |content, day| {
                 let session = SessionName { content, partition, day };
-                StreamRecord { start: StreamPosition { session, sequence: 1 }, events: Vec::new() }
+                StreamRecord {
+                    start: StreamPosition { session, sequence: 1 },
+                    events: Vec::new(),
+                    expired_position: None,
+                }
             };
             for (content, [line, _]) in
                 [(Content::Itch, &lines.itch_lines), (Content::Native, &lines.native_lines)]
@@ -101,6 +105,10 @@ impl Receivers {
             record.events.retain(|event| {
                 !matches!(event, StreamEvent::Started(..) | StreamEvent::Warning(..))
             });
+            if let Some(&StreamEvent::Expired(position)) = record.events.last() {
+                record.expired_position = Some(position);
+                record.events.pop();
+            }
         }
         records
     }

@@ -11,6 +11,7 @@ use lotus_feed::MoldOptions;
 use lotus_itch::{Body, Content, Message};
 use lotus_protocol::{Message as _, ServerMessage};
 use lotus_types::{FeedMessage, JournalRecord};
+use std::cmp::Reverse;
 use std::net::{Ipv4Addr, SocketAddr};
 
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 0, 0, 1);
@@ -55,10 +56,20 @@ impl Plan {
 pub(crate) struct StreamRecord {
     pub start: StreamPosition,
     pub events: Vec<StreamEvent>,
+    /// The message at which it has stopped, because the venue has declared it expired.
+    pub expired_position: Option<StreamPosition>,
 }
 
-/// Checks that `records`, which are those of one partition, are complete and agree with its
-/// `journal`. The first is ITCH from the start. `day_number` is the current one, if the partition
+impl StreamRecord {
+    /// Returns the part of `expected` that this record must equal, if it has `actual_count` items.
+    fn limit_expected<'a, T>(&self, expected: &'a [T], actual_count: usize) -> &'a [T] {
+        let count = self.expired_position.map_or(usize::MAX, |_| actual_count);
+        &expected[..count.min(expected.len())]
+    }
+}
+
+/// Checks that `records`, which are those of one partition, are complete up to any expiry and agree
+/// with its `journal`. At least one is ITCH from the start. `day_number` is the current one, if the partition
 /// has a leader. Each earlier day has a session, also a skipped one, which has no journal record.
 pub(crate) fn check_streams(
     records: &[StreamRecord],
@@ -69,10 +80,13 @@ pub(crate) fn check_streams(
         JournalRecord::Feed(message) => Some(*message),
         _ => None,
     }));
-    let itch_events = &records[0].events;
-    let (_, actual) = replay_itch(itch_events)?;
+    let reference = (records.iter().filter(|record| record.start.session.content == Content::Itch))
+        .min_by_key(|record| record.expired_position.map(Reverse))
+        .expect("a receiver has ITCH from the start");
+    let (itch_events, is_complete) = (&reference.events, reference.expired_position.is_none());
+    let (_, actual) = replay_itch(itch_events, is_complete)?;
     let expected: Vec<_> = feed_messages.iter().filter_map(reduce_native_message).collect();
-    compare_items("ITCH event", &actual, &expected)?;
+    compare_items("ITCH event", &actual, reference.limit_expected(&expected, actual.len()))?;
     let ended_day_number = journal.iter().rev().find_map(|record| match record {
         JournalRecord::DayEnded(boundary) => Some(boundary.day_number),
         _ => None,
@@ -85,37 +99,44 @@ pub(crate) fn check_streams(
     }
     let session_count =
         itch_events.iter().filter(|event| matches!(event, StreamEvent::SessionEnded(_))).count();
-    compare_items("count of ended sessions", &[session_count], &[day_count])?;
-    records[1..].iter().try_for_each(|StreamRecord { start, events }| match start.session.content {
-        Content::Itch => compare_items("event of another ITCH receiver", events, itch_events),
-        Content::Native => check_native_stream(events, &feed_messages),
-        Content::Glimpse => check_snapshot_stream(events, itch_events),
+    if is_complete {
+        compare_items("count of ended sessions", &[session_count], &[day_count])?;
+    }
+    records.iter().try_for_each(|record| match record.start.session.content {
+        Content::Itch => compare_items(
+            "event of another ITCH receiver",
+            &record.events,
+            record.limit_expected(itch_events, record.events.len()),
+        ),
+        Content::Native => check_native_stream(record, &feed_messages),
+        Content::Glimpse => check_snapshot_stream(record, reference),
     })
 }
 
-/// Removes the further ITCH receivers that have a correct prefix of the first one's events, and were
-/// then told that a day has expired which ends by `start_index`, where the retained history starts.
-pub(crate) fn remove_expired_records(
-    records: &mut Vec<StreamRecord>,
+/// Checks that the message at `position` is in a day that ends by `start_index`, where the retained
+/// history starts.
+pub(crate) fn check_expiry(
+    position: StreamPosition,
     journal: &[JournalRecord],
     start_index: u64,
-) {
-    let is_removed = |day| {
-        journal.iter().any(|record| {
-            matches!(record, JournalRecord::DayEnded(end) if end.day_number == day && end.index <= start_index)
-        })
-    };
-    let others = records.split_off(1);
-    let is_justified = |record: &StreamRecord| {
-        let [prefix @ .., StreamEvent::Expired(position)] = &record.events[..] else {
-            return false;
-        };
-        record.start.session.content == Content::Itch
-            && records[0].events.starts_with(prefix)
-            && is_removed(position.session.day)
-    };
-    let others = Vec::from_iter(others.into_iter().filter(|record| !is_justified(record)));
-    records.extend(others);
+) -> Result<(), String> {
+    let mut last_number = 0;
+    for record in journal {
+        match (record, position.session.content) {
+            (JournalRecord::Feed(message), _) => last_number = message.number,
+            (JournalRecord::DayEnded(end), _) if end.index > start_index => break,
+            (JournalRecord::DayEnded(_), Content::Native) if position.sequence <= last_number => {
+                return Ok(());
+            }
+            (JournalRecord::DayEnded(end), Content::Itch)
+                if position.session.day <= end.day_number =>
+            {
+                return Ok(());
+            }
+            _ => {}
+        }
+    }
+    Err(format!("{position:?} is retained, but was declared expired"))
 }
 
 fn compare_items<T: PartialEq + std::fmt::Debug>(
@@ -133,8 +154,8 @@ fn compare_items<T: PartialEq + std::fmt::Debug>(
     )
 }
 
-fn check_native_stream(events: &[StreamEvent], messages: &[FeedMessage]) -> Result<(), String> {
-    let actual = Vec::from_iter(events.iter().filter_map(|event| match event {
+fn check_native_stream(record: &StreamRecord, messages: &[FeedMessage]) -> Result<(), String> {
+    let actual = Vec::from_iter(record.events.iter().filter_map(|event| match event {
         StreamEvent::Message(position, bytes) => Some((position.sequence, bytes.clone())),
         _ => None,
     }));
@@ -143,17 +164,18 @@ fn check_native_stream(events: &[StreamEvent], messages: &[FeedMessage]) -> Resu
             .iter()
             .map(|message| (message.number, ServerMessage::Feed(*message).encode_frame())),
     );
-    compare_items("native message", &actual, &expected)
+    compare_items("native message", &actual, record.limit_expected(&expected, actual.len()))
 }
 
 /// A snapshot equals the book at its position, and the rest of the stream follows it.
-fn check_snapshot_stream(
-    events: &[StreamEvent],
-    full_stream: &[StreamEvent],
-) -> Result<(), String> {
-    let [StreamEvent::Snapshot { messages, next_position }, rest @ ..] = events else {
+fn check_snapshot_stream(record: &StreamRecord, reference: &StreamRecord) -> Result<(), String> {
+    let [StreamEvent::Snapshot { messages, next_position }, rest @ ..] = &record.events[..] else {
         return Err("a snapshot is missing".to_owned());
     };
+    if reference.expired_position.is_some_and(|position| position < *next_position) {
+        return Ok(());
+    }
+    let full_stream = &reference.events;
     let is_included = |event: &StreamEvent| match event {
         StreamEvent::Message(position, _) => position < next_position,
         StreamEvent::SessionEnded(session) => *session < next_position.session,
@@ -162,14 +184,22 @@ fn check_snapshot_stream(
     let (included, expected_rest) = full_stream.split_at(full_stream.partition_point(is_included));
     let mut book = ItchBook::default();
     messages.iter().try_for_each(|message| book.apply_message(message).map(drop))?;
-    if !book.has_same_state(&replay_itch(included)?.0) {
+    if !book.has_same_state(&replay_itch(included, true)?.0) {
         return Err(format!("the snapshot at {next_position:?} differs from the stream"));
     }
-    compare_items("event after a snapshot", rest, expected_rest)
+    compare_items(
+        "event after a snapshot",
+        reference.limit_expected(rest, expected_rest.len()),
+        record.limit_expected(expected_rest, rest.len()),
+    )
 }
 
 /// Returns the last book and the events. Each session must first restate the orders of the last.
-fn replay_itch(events: &[StreamEvent]) -> Result<(ItchBook, Vec<itch_book::CommonEvent>), String> {
+/// Unless `is_complete`, the events may end during that.
+fn replay_itch(
+    events: &[StreamEvent],
+    is_complete: bool,
+) -> Result<(ItchBook, Vec<itch_book::CommonEvent>), String> {
     let (mut book, mut common_events, mut carried_orders) = (ItchBook::default(), vec![], vec![]);
     let (mut last_body, mut sequence) = (None, 0);
     for event in events {
@@ -197,6 +227,8 @@ fn replay_itch(events: &[StreamEvent]) -> Result<(ItchBook, Vec<itch_book::Commo
             carried_orders = std::mem::take(&mut book).list_carried_orders();
         }
     }
-    compare_items("order that was not restated", &carried_orders, &[])?;
+    if is_complete {
+        compare_items("order that was not restated", &carried_orders, &[])?;
+    }
     Ok((book, common_events))
 }

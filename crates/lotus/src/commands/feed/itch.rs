@@ -111,7 +111,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             && !writer.has_ended(session)
         {
             bail!(
-                "no node answered the re-requests for message {sequence} of {session}; it has expired, or --interface is not in the venue's rerequest_sources"
+                "no node answered the re-requests for message {sequence} of {session}; check that --interface is in the venue's rerequest_sources"
             );
         }
         if monitor.has_timed_out() {
