@@ -262,3 +262,15 @@ async def test_does_not_void_a_request_whose_report_may_have_expired():
     ledger.handle_message(create_replay_complete(5))
 
     assert isinstance(outcome.exception(), InDoubtError)
+
+
+async def test_takes_the_outcome_that_follows_expired_reports():
+    ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
+    ledger.accept_login(1, first_request_id=1)
+    ledger.add_request(create_cancel(1, "*0"), outcome)
+    ledger.begin_login()
+
+    ledger.handle_message(messages.ReportsExpired(partition=0, last_report_number=5))
+    ledger.handle_message(create_report(6, request_id=1))
+
+    assert outcome.result() == create_report(6, request_id=1)

@@ -52,6 +52,8 @@ pub enum SessionEvent {
     /// The venue no longer retains the session's reports up to this number. The checker excuses those
     /// that the session lacks, so the caller must check that they have been removed.
     ReportsExpired(u64),
+    /// The request gets no outcome, because reports that could answer it have expired.
+    UnknownOutcome(RequestId),
 }
 
 /// Identifies one gap-free feed stream. A deliberate restart at another number takes a new id.

@@ -27,6 +27,7 @@ enum Outcome {
     Refused,
     Invalid,
     Voided,
+    Unknown,
 }
 
 /// A request's state in the part of the journal that has been checked.
@@ -116,6 +117,18 @@ impl SessionHistory {
             SessionEvent::Refused(request_id) => (request_id, Some(Outcome::Refused)),
             SessionEvent::Invalid(request_id) => (request_id, Some(Outcome::Invalid)),
             SessionEvent::Voided(request_id) => (request_id, Some(Outcome::Voided)),
+            SessionEvent::UnknownOutcome(request_id) => {
+                let index = self.find_request(request_id);
+                let number = index.map_or(0, |index| self.requests[index].report_number);
+                if !self.expired_numbers.iter().any(|range| range.end > number.max(range.start)) {
+                    let session = self.session;
+                    add_violation!(
+                        violations,
+                        "session {session}: {event:?} without a later expiry"
+                    );
+                }
+                (request_id, Some(Outcome::Unknown))
+            }
             SessionEvent::Pending(request_id) => (request_id, None),
         };
         self.load_response(request_id, outcome, &event, violations);

@@ -57,6 +57,7 @@ mod session;
 mod socket;
 mod stream;
 mod subscriber;
+mod unknown_outcomes;
 
 pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};

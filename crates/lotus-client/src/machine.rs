@@ -144,9 +144,8 @@ pub enum DisconnectReason {
     /// Reports were missing. The next login asks for them.
     #[error("the node skipped reports")]
     ReportGap,
-    /// The venue no longer retains a subscriber's next message, or reports that may answer a
-    /// session's requests in doubt. Those requests get no outcome, so only a new session from the
-    /// same position can continue.
+    /// The venue no longer retains a subscriber's next message, or a session's application has not
+    /// acknowledged an [`UnknownOutcome`](crate::SessionAnomaly::UnknownOutcome).
     #[error("the venue no longer retains the messages that are missing from partition {0}")]
     Expired(lotus_types::PartitionId),
     /// A subscriber has messages that a restore or a forced recovery has discarded.

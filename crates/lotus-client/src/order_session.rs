@@ -4,7 +4,7 @@ use crate::{
     Command, ConnectionId, FixSessionState, ReconnectPriority, SendError, SentRequest,
     SessionEvent, SessionPosition, SessionState, StateMachine,
 };
-use lotus_types::{Action, Symbol};
+use lotus_types::{Action, RequestId, Symbol};
 use std::net::SocketAddr;
 
 /// Lets one driver run sessions of both protocols.
@@ -82,6 +82,11 @@ impl OrderSession {
     /// See [`SessionState::get_outstanding_count`].
     pub fn get_outstanding_count(&self) -> usize {
         delegate!(self, get_outstanding_count())
+    }
+
+    /// See [`SessionState::acknowledge_unknown_outcome`].
+    pub fn acknowledge_unknown_outcome(&mut self, request_id: RequestId) {
+        delegate!(self, acknowledge_unknown_outcome(request_id))
     }
 
     /// See [`SessionState::get_position`]. The venue keeps the position of a FIX session.

@@ -24,7 +24,11 @@ class LoggedOutError(LotusError):
 
 
 class InDoubtError(LotusError):
-    """The session stopped after sending a request. The next login replays its report, if any."""
+    """A request was sent, and may have had an effect.
+
+    If the session has stopped, the next login replays its report, if any. Otherwise the reports
+    that could answer it have expired, and the session continues.
+    """
 
     def __init__(self, request_id: int) -> None:
         super().__init__(f"request {request_id} was sent, but its outcome is unknown")

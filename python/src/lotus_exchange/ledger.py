@@ -37,6 +37,8 @@ class _Request:
     is_pending: bool = False
     is_in_doubt: bool = False
     """It was sent on an earlier connection."""
+    has_expired_reports: bool = False
+    """A replay has skipped reports that could answer it."""
 
     def is_unanswered(self) -> bool:
         return not (self.is_pending or self.is_in_doubt)
@@ -192,14 +194,12 @@ class Ledger:
         partition, numbers = message.partition, self.last_report_numbers
         if partition >= len(numbers) or partition in self._replayed_partitions:
             raise ProtocolError(f"unexpected {message}")
-        numbers[partition] = max(numbers[partition], message.last_report_number)
+        if message.last_report_number <= numbers[partition]:
+            return
+        numbers[partition] = message.last_report_number
         self._partial_listings.pop(partition, None)
-        # The skipped reports may answer these requests, so they must not be voided.
-        for request_id, request in list(self._requests.items()):
-            if request.is_in_doubt and request.partition == partition:
-                del self._requests[request_id]
-                if not request.outcome.done():
-                    request.outcome.set_exception(InDoubtError(request_id))
+        for request in self._requests.values():
+            request.has_expired_reports |= request.is_in_doubt and request.partition == partition
 
     def _start_generation(self, message: GenerationStarted) -> None:
         partition, numbers = message.partition, self.last_report_numbers
@@ -219,8 +219,12 @@ class Ledger:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)
         for request_id, request in list(self._requests.items()):
-            if request.is_in_doubt and request.partition == partition:
+            if not request.is_in_doubt or request.partition != partition:
+                continue
+            if not request.has_expired_reports:
                 self._resolve_request(request_id, Voided(request_id))
+            elif not self._requests.pop(request_id).outcome.cancelled():
+                request.outcome.set_exception(InDoubtError(request_id))
 
     def _resolve_request(self, request_id: int, outcome: Outcome) -> None:
         request = self._requests.pop(request_id)

@@ -131,6 +131,21 @@ fn excuses_only_the_reports_that_were_declared_expired() {
 }
 
 #[test]
+fn excuses_an_unknown_outcome_only_after_an_expiry() {
+    let mut history = History::with_trade();
+    let index = find_report(&history, 1);
+    let (session, SessionEvent::Report(report)) = history.session_events.remove(index) else {
+        panic!("event {index} is no report");
+    };
+    let request_id = report.kind.get_request_id().unwrap();
+    history.session_events.insert(index, (session, SessionEvent::UnknownOutcome(request_id)));
+    history.assert_violation("without a later expiry");
+
+    history.session_events.insert(index, (session, SessionEvent::ReportsExpired(1)));
+    history.assert_correct();
+}
+
+#[test]
 fn compares_the_timestamps_of_fix_reports_in_milliseconds() {
     let create_history = |timestamp| {
         let mut history = History::with_trade();

@@ -197,7 +197,7 @@ impl Client {
         }
         let SentRequest { request_id, .. } =
             self.driver.update(|session, now| send(session, now, start_time))?;
-        let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
+        let is_outcome = |event: &SessionEvent| get_finished_request_id(event) == Some(request_id);
         match self.driver.wait_for_event(timeout, is_outcome) {
             Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),
             Ok(Some(SessionEvent::Invalid { reason, .. })) => Ok(Outcome::Invalid(reason)),
@@ -205,16 +205,17 @@ impl Client {
                 Ok(Outcome::Refused { reason, retry_after })
             }
             Ok(Some(SessionEvent::Voided { .. })) => Ok(Outcome::Voided),
-            Ok(Some(event)) => unreachable!("{event:?} resolves request {request_id}"),
             result => {
                 self.in_doubt_ids.insert(request_id);
-                Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) })
+                // An application that waits for the late outcome learns that it has expired.
+                let cause = result.map(|event| self.driver.events.extend(event)).err();
+                Err(ClientError::InDoubt { request_id, cause: cause.map(Box::new) })
             }
         }
     }
 
-    /// Sends a mass cancel, kill switch or limit request to every partition, repeats those that had no
-    /// effect, and returns the number of canceled orders. Their reports stay queued as events.
+    /// Sends a mass cancel, kill switch or limit request to every partition, repeats those that may
+    /// have had no effect, and returns the number of canceled orders. Their reports stay queued as events.
     pub fn submit_everywhere(
         &mut self,
         action: ProtectionAction,
@@ -254,7 +255,7 @@ impl Client {
             }
             self.driver.poll(RETRY_INTERVAL)?;
             for event in self.driver.events.split_off(checked_count) {
-                match (event.get_resolved_request_id().and_then(|id| sent.remove(&id)), event) {
+                match (get_finished_request_id(&event).and_then(|id| sent.remove(&id)), event) {
                     (None, event) => self.driver.events.push_back(event),
                     (Some(partition), SessionEvent::Report { report, .. }) => {
                         reports.insert(partition, report);
@@ -323,6 +324,7 @@ impl Client {
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
+    /// So is an expired outcome, [`InDoubt`](ClientError::InDoubt), after which the session continues.
     ///
     /// A call that comes over 50 ms after the previous one also awaits the reply to a heartbeat that
     /// is due, and any failover. It can then exceed `timeout`: normally by a round trip once in each
@@ -330,13 +332,13 @@ impl Client {
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SessionEvent>, ClientError> {
         let start_time = self.driver.poller.get_time();
         if let Some(event) = self.driver.take_ready_event(start_time, &mut self.last_receive_time) {
-            return Ok(Some(event));
+            return check_outcome(event).map(Some);
         }
         self.maintain_connection(start_time - self.last_receive_time)?;
         let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
         let result = self.driver.receive_event(timeout);
         self.last_receive_time = self.driver.poller.get_time();
-        result
+        result?.map(check_outcome).transpose()
     }
 
     /// Returns the venue's number of partitions, the argument of [`Symbol::get_partition`].
@@ -363,8 +365,12 @@ impl Client {
         });
         self.driver.update(SessionState::log_out);
         self.driver.wait_until(Duration::MAX, |session, _| session.is_stopped().then_some(()))?;
-        let request_ids =
-            Vec::from_iter(self.get_state().iterate_outstanding_ids().filter(is_awaited));
+        let unknown_ids =
+            self.driver.events.iter().filter_map(SessionEvent::get_unknown_request_id);
+        let mut request_ids = Vec::from_iter(
+            self.get_state().iterate_outstanding_ids().chain(unknown_ids).filter(is_awaited),
+        );
+        request_ids.sort_unstable();
         let position = self.get_state().get_position().clone();
         let (events, cause) = (self.driver.events.into(), result.err().map(Box::new));
         match request_ids.is_empty() {
@@ -390,5 +396,18 @@ impl Client {
         let result =
             self.driver.wait_until(timeout, |state, _| state.is_logged_in().then_some(()))?;
         result.ok_or_else(|| self.driver.create_timeout_error("login", timeout))
+    }
+}
+
+/// Returns the request that gets no further event after `event`.
+fn get_finished_request_id(event: &SessionEvent) -> Option<RequestId> {
+    event.get_resolved_request_id().or(event.get_unknown_request_id())
+}
+
+#[inline]
+fn check_outcome(event: SessionEvent) -> Result<SessionEvent, ClientError> {
+    match event.get_unknown_request_id() {
+        Some(request_id) => Err(ClientError::InDoubt { request_id, cause: None }),
+        None => Ok(event),
     }
 }

@@ -23,6 +23,23 @@ pub(super) trait Event {
     fn iterate_symbols(&self) -> impl Iterator<Item = Symbol>;
 }
 
+/// A machine behind a blocking wrapper.
+pub(super) trait Machine: StateMachine<Event: Event> + NameLookup {
+    /// Tells the machine that `event` is queued for the application.
+    fn acknowledge_event(&mut self, _event: &Self::Event) {}
+}
+
+impl Machine for crate::SubscriberState {}
+
+impl Machine for crate::SessionState {
+    /// The client returns an unknown outcome as an error, which no application can miss.
+    fn acknowledge_event(&mut self, event: &SessionEvent) {
+        if let Some(request_id) = event.get_unknown_request_id() {
+            self.acknowledge_unknown_outcome(request_id);
+        }
+    }
+}
+
 impl Event for SessionEvent {
     fn iterate_symbols(&self) -> impl Iterator<Item = Symbol> {
         match self {
@@ -71,7 +88,7 @@ pub(super) struct Driver<M: StateMachine> {
     pub stop_reason: Option<DisconnectReason>,
 }
 
-impl<M: StateMachine<Event: Event> + NameLookup> Driver<M> {
+impl<M: Machine> Driver<M> {
     pub fn new(tls: TlsOptions, create_machine: impl FnOnce(u64) -> M) -> io::Result<Self> {
         let mut poller = Poller::with_tls(&tls)?;
         poller.add(create_machine(poller.get_time()));
@@ -87,7 +104,8 @@ impl<M: StateMachine<Event: Event> + NameLookup> Driver<M> {
     }
 
     pub fn poll(&mut self, timeout: Duration) -> io::Result<()> {
-        self.poller.poll(timeout, |_, _, event| {
+        let previous_count = self.events.len();
+        let result = self.poller.poll(timeout, |_, _, event| {
             match event.get_failure() {
                 Some((None, reason)) => return self.stop_reason = Some(reason.clone()),
                 Some((Some(address), reason)) => {
@@ -96,9 +114,11 @@ impl<M: StateMachine<Event: Event> + NameLookup> Driver<M> {
                 None => {}
             }
             self.events.push_back(event);
-        })?;
+        });
+        let machine = self.poller.get_mut(0);
+        self.events.range(previous_count..).for_each(|event| machine.acknowledge_event(event));
         self.poller.flush();
-        Ok(())
+        result
     }
 
     /// Polls without waiting if a timer is due. A call that finds its result queued needs this.

@@ -40,12 +40,13 @@ pub enum ClientError {
         last_failure: Option<(SocketAddr, String)>,
     },
     /// The request was sent and may have taken effect. Its outcome is a later event, or is replayed
-    /// to the session's next client.
+    /// to the session's next client. If [`Client::receive`] returns this error, the outcome has
+    /// [expired](crate::SessionAnomaly::UnknownOutcome) and never arrives, and the session continues.
     #[error("request {request_id} was sent, but its outcome is unknown")]
     InDoubt {
         /// The request.
         request_id: RequestId,
-        /// Why the wait ended, if not by its timeout.
+        /// The failure that ended the wait, if any.
         #[source]
         cause: Option<Box<ClientError>>,
     },

@@ -118,7 +118,7 @@ impl Connection {
                     events.extend(ledger.skip_expired_reports(message.get_field(tag::TEXT)?));
                 }
                 BUSINESS_MESSAGE_REJECT => match message.get_field(tag::BUSINESS_REJECT_REASON)? {
-                    "0" => return ledger.handle_dropped_copy(message, events),
+                    "0" => return ledger.handle_dropped_copy(output.now, message, events),
                     "1" => ledger.handle_report(message, events)?,
                     _ => ledger.handle_refusal(message, read_reason(message)?, events)?,
                 },
@@ -173,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn stops_with_expired_if_the_reports_that_may_answer_a_request_have_expired() {
+    fn continues_if_the_reports_that_may_answer_a_request_have_expired() {
         let mut connection = Connection {
             id: ConnectionId(0),
             link: create_link(["1", "LOTUS"]),
@@ -198,8 +198,11 @@ mod tests {
             panic!("no message")
         };
 
-        let result = connection.handle_message(&mut output, &message, &mut ledger, &mut Vec::new());
+        let mut events = Vec::new();
+        connection.handle_message(&mut output, &message, &mut ledger, &mut events).unwrap();
 
-        assert_eq!(result, Err(DisconnectReason::Expired(PartitionId(0))));
+        let (partition, request_id) = (PartitionId(0), RequestId(1));
+        let anomaly = crate::SessionAnomaly::UnknownOutcome { partition, request_id };
+        assert_eq!(events, [SessionEvent::Anomaly(anomaly)]);
     }
 }

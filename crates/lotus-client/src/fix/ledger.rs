@@ -5,7 +5,7 @@ use super::messages::{
     RequestName, get_request_type, has_name, read_reason, read_report, read_request_name,
     read_text_value, write_request,
 };
-use crate::DisconnectReason;
+use crate::{DisconnectReason, unknown_outcomes::UnknownOutcomes};
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
 use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
 use lotus_types::{OrderId, PartitionId, RefuseReason, Report, Request, Timestamp};
@@ -21,6 +21,7 @@ const RETAINED_COUNT: usize = 16;
 enum Outcome {
     Journaled,
     Declined,
+    Unknown,
 }
 
 #[derive(Debug)]
@@ -40,6 +41,9 @@ pub(super) struct Ledger {
     /// The number of the entry that creates each order.
     creators: FxHashMap<OrderId, u32>,
     pub outstanding_count: usize,
+    pub unknown_outcomes: UnknownOutcomes,
+    /// The entries up to this number were sent on an earlier connection.
+    last_in_doubt_number: u32,
     /// The last report passed on, indexed by partition. Until the first outcome it is 0, and the
     /// reports are those of earlier clients.
     report_numbers: Vec<u64>,
@@ -57,9 +61,16 @@ impl Ledger {
             entries: VecDeque::new(),
             creators: FxHashMap::default(),
             outstanding_count: 0,
+            unknown_outcomes: UnknownOutcomes::default(),
+            last_in_doubt_number: 0,
             report_numbers: vec![0; partition_count.into()],
             missed_numbers: vec![0; partition_count.into()],
         }
+    }
+
+    /// Records that the current connection has ended.
+    pub fn mark_in_doubt(&mut self) {
+        self.last_in_doubt_number = self.entries.back().map_or(0, |entry| entry.number);
     }
 
     /// Enters the generation that `text` announces. Returns false if a report passed on is void.
@@ -76,8 +87,16 @@ impl Ledger {
     /// Continues after the expired reports that `text` announces, if the session lacks some.
     pub fn skip_expired_reports(&mut self, text: &str) -> Option<SessionEvent> {
         let [index, last_report_number] = parse_numbers(text)[..] else { return None };
-        let number = (self.report_numbers.get_mut(index as usize))
-            .filter(|number| (1..last_report_number).contains(number))?;
+        // The session's first outcome in the partition may be among them.
+        let has_request_in_doubt = self.entries.iter().any(|entry| {
+            let partition = entry.request.symbol.get_partition(self.get_partition_count());
+            entry.outcome.is_none()
+                && entry.number <= self.last_in_doubt_number
+                && u64::from(partition.0) == index
+        });
+        let number = (self.report_numbers.get_mut(index as usize)).filter(|number| {
+            (u64::from(!has_request_in_doubt)..last_report_number).contains(number)
+        })?;
         (*number, self.missed_numbers[index as usize]) = (last_report_number, last_report_number);
         Some(SessionEvent::ReportsExpired {
             partition: PartitionId(index as u16),
@@ -197,18 +216,19 @@ impl Ledger {
         })
     }
 
-    /// Refuses a request that none of the reports cited by `message` has answered. Returns the
-    /// reason to stop if the session lacks one that could have, so that the outcome is unknown.
+    /// Refuses a request that none of the reports cited by `message` has answered, unless the
+    /// venue has skipped one that could have. Returns the reason to stop if it cites other missing ones.
     pub fn handle_dropped_copy(
         &mut self,
+        now: u64,
         message: &Message,
         events: &mut Vec<SessionEvent>,
     ) -> Result<Option<DisconnectReason>, FieldError> {
         let index = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?);
-        let Some(entry) = index.map(|index| &self.entries[index]).filter(|it| it.outcome.is_none())
-        else {
+        let Some(index) = index.filter(|&index| self.entries[index].outcome.is_none()) else {
             return Ok(None);
         };
+        let entry = &self.entries[index];
         let partition = entry.request.symbol.get_partition(self.get_partition_count());
         let Ok(cited_number) = read_text_value::<u64>(message, "last_report=") else {
             return Ok(Some(read_logout(message)));
@@ -219,7 +239,10 @@ impl Ledger {
             && (last_number == 0
                 || self.missed_numbers[usize::from(partition.0)] > entry.previous_report_number);
         if lacks_skipped_report {
-            return Ok(Some(DisconnectReason::Expired(partition)));
+            let request_id = entry.request.request_id;
+            self.resolve_request(index, Outcome::Unknown, events);
+            events.push(self.unknown_outcomes.add_request(now, partition, request_id));
+            return Ok(None);
         }
         if (1..cited_number).contains(&last_number) {
             return Ok(Some(read_logout(message)));
@@ -330,8 +353,8 @@ mod tests {
     use lotus_types::{Action, RequestId, Side};
 
     /// Returns the events for a request that was sent after report 5 and is answered with
-    /// `skipped=1-N`, or `None` if its outcome is unknown.
-    fn answer_request_after_expiry(expired_number: u64) -> Option<Vec<SessionEvent>> {
+    /// `skipped=1-N`.
+    fn answer_request_after_expiry(expired_number: u64) -> Vec<SessionEvent> {
         let ids = ["1", "LOTUS"].map(|id| CompId::from(id).unwrap());
         let (mut link, mut output) = (Link::new(ids, 1, 1, 30, 0), Output::default());
         let (mut ledger, mut events) = (Ledger::new(1), Vec::new());
@@ -346,14 +369,18 @@ mod tests {
             writer.put_value(tag::REF_SEQ_NUM, 1_u32).put_text(tag::TEXT, text.as_str());
         });
         let Frame::Message(message) = split_frame(&output.bytes) else { panic!("no message") };
-        ledger.handle_dropped_copy(&message, &mut events).unwrap().is_none().then_some(events)
+        assert_eq!(ledger.handle_dropped_copy(0, &message, &mut events), Ok(None));
+        events
     }
 
     #[test]
     fn refuses_a_dropped_copy_only_if_it_has_received_the_skipped_reports() {
         let events = answer_request_after_expiry(5);
 
-        assert!(matches!(events.as_deref(), Some([SessionEvent::Refused { .. }])), "{events:?}");
-        assert_eq!(answer_request_after_expiry(6), None);
+        assert!(matches!(events[..], [SessionEvent::Refused { .. }]), "{events:?}");
+        let events = answer_request_after_expiry(6);
+        let is_unknown =
+            matches!(events[1], SessionEvent::Anomaly(SessionAnomaly::UnknownOutcome { .. }));
+        assert!(is_unknown && events.len() == 2, "{events:?}");
     }
 }

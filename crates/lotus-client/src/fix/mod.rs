@@ -87,6 +87,7 @@ impl FixSessionState {
         self.deadline = None;
         if let Some(connection) = self.connection.take() {
             self.commands.close(connection.id);
+            self.ledger.mark_in_doubt();
             self.min_logon_time =
                 Timestamp(connection.get_next_request_id().0 * 1000 + MILLISECOND);
             if self.numbers.is_some() || connection.login_time.is_some() {
@@ -163,9 +164,14 @@ impl FixSessionState {
         self.rotation.get_gateway(&self.options)
     }
 
-    /// Returns the number of requests without an outcome.
+    /// Returns the number of requests without an outcome, except those acknowledged as unknown.
     pub fn get_outstanding_count(&self) -> usize {
-        self.ledger.outstanding_count
+        self.ledger.outstanding_count + self.ledger.unknown_outcomes.get_count()
+    }
+
+    /// See [`SessionState::acknowledge_unknown_outcome`](crate::SessionState::acknowledge_unknown_outcome).
+    pub fn acknowledge_unknown_outcome(&mut self, request_id: lotus_types::RequestId) {
+        self.ledger.unknown_outcomes.acknowledge_request(request_id);
     }
 
     fn set_time(&mut self, now: u64) {
@@ -265,10 +271,15 @@ impl FixSessionState {
     }
 
     fn check_timers(&mut self, events: &mut Vec<SessionEvent>) {
-        match self.connection.as_mut().map(|connection| connection.check_timers(&mut self.output)) {
-            Some(Ok(deadline)) => self.deadline = Some(deadline),
-            Some(Err(reason)) => self.end_connection(self.output.now, reason, events),
-            None => {}
+        let Some(connection) = &mut self.connection else { return };
+        let unknown_outcomes = &self.ledger.unknown_outcomes;
+        let result = unknown_outcomes.check_deadline(self.output.now);
+        match result.and_then(|()| connection.check_timers(&mut self.output)) {
+            Ok(deadline) => {
+                self.deadline =
+                    Some(deadline.min(unknown_outcomes.get_deadline().unwrap_or(u64::MAX)));
+            }
+            Err(reason) => self.end_connection(self.output.now, reason, events),
         }
     }
 }

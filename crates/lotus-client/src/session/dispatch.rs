@@ -59,7 +59,7 @@ impl SessionState {
                 true
             }
             _ => {
-                self.ledger.handle_message(message, events)?;
+                self.ledger.handle_message(now, message, events)?;
                 self.record_outcome(now, events.last());
                 true
             }

@@ -1,14 +1,14 @@
 //! Exactly-once accounting of a session's requests and reports, across connections.
 //!
 //! Invariants: the reports passed on from a partition are numbered consecutively; a request leaves
-//! `outstanding` with exactly one outcome event; and a request is voided only after every report
-//! up to the partition's `ReplayComplete` has been passed on.
+//! `outstanding` with exactly one outcome event or `UnknownOutcome`; and a request is voided only
+//! after every report from its sending to the partition's `ReplayComplete` has been passed on.
 
 use super::{
     SessionAnomaly, SessionEvent, SessionPosition,
     outstanding::{Entry, OutstandingRequests, Status},
 };
-use crate::DisconnectReason;
+use crate::{DisconnectReason, unknown_outcomes::UnknownOutcomes};
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
 use lotus_types::{GenerationId, PartitionId, Report, RequestId, Symbol, prefetch};
 use std::time::Duration;
@@ -17,6 +17,7 @@ use std::time::Duration;
 pub(super) struct Ledger {
     pub position: SessionPosition,
     pub outstanding: OutstandingRequests,
+    pub unknown_outcomes: UnknownOutcomes,
     /// `None` until a replace changes an id.
     pub renames: Option<Box<super::renames::Renames>>,
     /// Whether any partition has ever attached this instance.
@@ -43,6 +44,7 @@ impl Ledger {
         Self {
             position,
             outstanding: OutstandingRequests::default(),
+            unknown_outcomes: UnknownOutcomes::default(),
             renames: None,
             has_attached: false,
             skips_replay,
@@ -145,6 +147,7 @@ impl Ledger {
     /// Handles a `ReplayComplete` or an unnumbered response.
     pub fn handle_message(
         &mut self,
+        now: u64,
         message: &ServerMessage,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), DisconnectReason> {
@@ -180,16 +183,16 @@ impl Ledger {
                 if self.position.unstarted_partitions.remove(&partition) {
                     self.set_position(partition, last_report_number, generation_id);
                 }
-                return self.complete_replay(partition, last_report_number, events);
+                return self.complete_replay(now, partition, last_report_number, events);
             }
             ServerMessage::ReportsExpired { partition, last_report_number }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
-                if self.has_request_in_doubt(partition) {
-                    return Err(DisconnectReason::Expired(partition));
-                }
                 let last_number = &mut self.position.last_report_numbers[usize::from(partition.0)];
-                *last_number = last_report_number.max(*last_number);
+                if last_report_number > *last_number {
+                    *last_number = last_report_number;
+                    self.outstanding.mark_expired(partition);
+                }
                 Ok(SessionEvent::ReportsExpired { partition, last_report_number })
             }
             ServerMessage::GenerationStarted { partition, fork }
@@ -205,12 +208,6 @@ impl Ledger {
         };
         events.push(event.unwrap_or_else(SessionEvent::Anomaly));
         Ok(())
-    }
-
-    fn has_request_in_doubt(&self, partition: PartitionId) -> bool {
-        let is_in_doubt =
-            |entry: &Entry| entry.partition == partition && entry.status == Status::InDoubt;
-        self.outstanding.iterate().any(is_in_doubt)
     }
 
     fn set_position(&mut self, partition: PartitionId, number: u64, generation_id: GenerationId) {
@@ -269,6 +266,7 @@ impl Ledger {
 
     fn complete_replay(
         &mut self,
+        now: u64,
         partition: PartitionId,
         last_report_number: u64,
         events: &mut Vec<SessionEvent>,
@@ -279,9 +277,15 @@ impl Ledger {
         }
         self.is_replayed[usize::from(partition.0)] = true;
         self.replaying_count -= 1;
-        self.outstanding.void(partition, |request_id| {
-            events.push(SessionEvent::Voided { partition, request_id });
-        });
+        self.outstanding.resolve_in_doubt(
+            partition,
+            |&Entry { request_id, has_expired_reports, .. }| {
+                events.push(match has_expired_reports {
+                    true => self.unknown_outcomes.add_request(now, partition, request_id),
+                    false => SessionEvent::Voided { partition, request_id },
+                });
+            },
+        );
         events.push(SessionEvent::ReplayComplete(partition));
         Ok(())
     }

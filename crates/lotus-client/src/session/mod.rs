@@ -229,9 +229,17 @@ impl SessionState {
         Duration::from_nanos(self.order_deadline_ns)
     }
 
-    /// Returns the number of requests without an outcome.
+    /// Returns the number of requests without an outcome, except those acknowledged as unknown.
     pub fn get_outstanding_count(&self) -> usize {
-        self.ledger.outstanding.get_count() + self.held.get_count()
+        self.ledger.outstanding.get_count()
+            + self.held.get_count()
+            + self.ledger.unknown_outcomes.get_count()
+    }
+
+    /// Confirms that the application has handled the [`UnknownOutcome`](SessionAnomaly::UnknownOutcome)
+    /// of `request_id`, and no longer waits for its outcome. Any other id is ignored.
+    pub fn acknowledge_unknown_outcome(&mut self, request_id: lotus_types::RequestId) {
+        self.ledger.unknown_outcomes.acknowledge_request(request_id);
     }
 
     /// Iterates over the sent requests without an outcome.

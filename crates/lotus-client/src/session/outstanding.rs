@@ -26,6 +26,8 @@ pub(super) struct Entry {
     pub request_id: RequestId,
     pub partition: PartitionId,
     pub status: Status,
+    /// Whether a replay has skipped reports that could answer it.
+    pub has_expired_reports: bool,
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +58,12 @@ impl OutstandingRequests {
 
     /// Adds a request whose id is above all earlier ones.
     pub fn push(&mut self, request_id: RequestId, partition: PartitionId) {
-        self.entries.push_back(Entry { request_id, partition, status: Status::Sent });
+        self.entries.push_back(Entry {
+            request_id,
+            partition,
+            status: Status::Sent,
+            has_expired_reports: false,
+        });
         self.unresolved_count += 1;
     }
 
@@ -97,15 +104,26 @@ impl OutstandingRequests {
         self.sent_index = self.entries.len();
     }
 
-    /// Resolves the in-doubt requests of `partition`, passing each to `handle_voided`.
-    pub fn void(&mut self, partition: PartitionId, mut handle_voided: impl FnMut(RequestId)) {
+    /// Records that a replay of `partition` has skipped reports.
+    pub fn mark_expired(&mut self, partition: PartitionId) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.partition == partition) {
+            entry.has_expired_reports |= entry.status == Status::InDoubt;
+        }
+    }
+
+    /// Resolves the in-doubt requests of `partition`, passing each to `handle_entry`.
+    pub fn resolve_in_doubt(
+        &mut self,
+        partition: PartitionId,
+        mut handle_entry: impl FnMut(&Entry),
+    ) {
         for entry in &mut self.entries {
             match entry.status {
                 Status::Sent | Status::Pending => break,
                 Status::InDoubt if entry.partition == partition => {
                     entry.status = Status::Resolved;
                     self.unresolved_count -= 1;
-                    handle_voided(entry.request_id);
+                    handle_entry(entry);
                 }
                 Status::InDoubt | Status::Resolved => {}
             }

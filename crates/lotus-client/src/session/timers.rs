@@ -14,6 +14,11 @@ impl SessionState {
         events: &mut Vec<SessionEvent>,
     ) {
         self.held.refuse_expired(now, events);
+        if self.is_logged_in()
+            && let Err(reason) = self.ledger.unknown_outcomes.check_deadline(now)
+        {
+            return self.end_connection(now, reason, events);
+        }
         self.selector.advance_probe(now, &mut self.commands);
         if may_connect {
             let timeout_ns = convert_to_ns(self.options.login_timeout) / 2;
@@ -76,7 +81,8 @@ impl SessionState {
             Phase::LoggedIn { .. } if self.is_departure_due() => Some(IDLE_DEADLINE),
             Phase::LoggedIn { liveness, .. } => Some(liveness.get_deadline()),
         };
-        [deadline, self.held.get_deadline(), self.selector.get_deadline(may_connect)]
+        let stop_time = self.ledger.unknown_outcomes.get_deadline().filter(|_| self.is_logged_in());
+        [deadline, stop_time, self.held.get_deadline(), self.selector.get_deadline(may_connect)]
             .into_iter()
             .flatten()
             .min()

@@ -108,7 +108,8 @@ pub struct SessionPosition {
     pub unstarted_partitions: std::collections::BTreeSet<PartitionId>,
 }
 
-/// A request that was queued for sending. Exactly one outcome event follows.
+/// A request that was queued for sending. Exactly one outcome event follows, or an
+/// [`UnknownOutcome`](SessionAnomaly::UnknownOutcome).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SentRequest {
     /// The id that the session chose.
@@ -227,7 +228,7 @@ pub enum SessionEvent {
         /// The report numbers between which the session jumps.
         fork: Fork,
     },
-    /// The gateway broke the protocol. A correct venue never causes this.
+    /// The gateway broke the protocol, or the outcome of a request has expired.
     Anomaly(SessionAnomaly),
 }
 
@@ -242,9 +243,18 @@ impl SessionEvent {
             _ => None,
         }
     }
+
+    /// Returns the request of an [`UnknownOutcome`](SessionAnomaly::UnknownOutcome).
+    pub fn get_unknown_request_id(&self) -> Option<RequestId> {
+        match *self {
+            Self::Anomaly(SessionAnomaly::UnknownOutcome { request_id, .. }) => Some(request_id),
+            _ => None,
+        }
+    }
 }
 
-/// A violation of the protocol by a gateway.
+/// A failure to deliver a report or an outcome exactly once. All but
+/// [`UnknownOutcome`](Self::UnknownOutcome) are violations of the protocol by a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SessionAnomaly {
     /// The session reconnects to fetch the missing reports.
@@ -271,6 +281,19 @@ pub enum SessionAnomaly {
     UnexpectedResponse {
         /// Name of the message in the schema.
         message: &'static str,
+        /// The request.
+        request_id: RequestId,
+    },
+    /// The request was sent on an earlier connection, and the reports that could answer it have
+    /// expired. It may have had an effect, and gets no outcome. The session continues if the
+    /// application [acknowledges](crate::SessionState::acknowledge_unknown_outcome) that within a
+    /// second, and otherwise stops with [`Expired`](DisconnectReason::Expired).
+    #[error(
+        "partition {partition}: the reports that could answer request {request_id} have expired"
+    )]
+    UnknownOutcome {
+        /// The partition of its symbol.
+        partition: PartitionId,
         /// The request.
         request_id: RequestId,
     },

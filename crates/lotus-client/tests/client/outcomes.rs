@@ -59,34 +59,65 @@ fn voids_nothing_when_replay_complete_reveals_a_gap() {
 }
 
 #[test]
-fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
+fn voids_a_request_if_no_report_that_could_answer_it_has_expired() {
     let mut harness = reconnect_with_order_in_doubt(1);
 
-    let (partition, last_report_number) = (PartitionId(0), 7);
-    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
-    harness.deliver(create_replay_complete(0, 7));
-    let expired = SessionEvent::ReportsExpired { partition, last_report_number };
-    assert_eq!(harness.take_events(), [expired, SessionEvent::ReplayComplete(partition)]);
+    for (index, last_report_number) in [(0, 7), (1, 0)] {
+        let partition = PartitionId(index);
+        harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
+        harness.deliver(create_replay_complete(index, last_report_number));
+    }
 
-    let partition = PartitionId(1);
-    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
-    assert_eq!(
-        harness.take_events(),
-        [SessionEvent::Stopped(DisconnectReason::Expired(partition))]
-    );
+    let events = harness.take_events();
+    assert!(matches!(events[3], SessionEvent::Voided { .. }), "{events:?}");
+}
+
+/// Returns the first of two requests in doubt. The outcome of the second follows the expired reports,
+/// and the connection ends once more before the replay is complete.
+fn expire_outcome(harness: &mut Harness<SessionState>) -> RequestId {
+    let [request_id, answered] = [1, 1].map(|index| harness.send_order(index).request_id);
+    let (partition, report) = (PartitionId(1), create_report(1, 8, answered));
+    let expiry = ServerMessage::ReportsExpired { partition, last_report_number: 7 };
+    for message in [expiry, ServerMessage::Report(report)] {
+        harness.close();
+        harness.wait_for_login();
+        harness.deliver(create_login_accepted(harness.now));
+        harness.take_events();
+        harness.deliver(message);
+    }
+    harness.deliver(create_replay_complete(1, 8));
+
+    let expected = [
+        SessionEvent::Report { partition, report, is_outcome: true },
+        SessionEvent::Anomaly(SessionAnomaly::UnknownOutcome { partition, request_id }),
+        SessionEvent::ReplayComplete(partition),
+    ];
+    assert_eq!(harness.take_events(), expected);
+    assert_eq!(expected[1].get_resolved_request_id(), None);
+    request_id
 }
 
 #[test]
-#[should_panic(expected = "an expired outcome has stopped the session")]
-fn known_issue_expired_outcome_stops_session() {
-    let mut harness = reconnect_with_order_in_doubt(1);
+fn continues_after_an_expired_outcome_only_if_the_application_acknowledges_it() {
+    for is_acknowledged in [true, false] {
+        let mut harness = Harness::log_in();
+        let request_id = expire_outcome(&mut harness);
 
-    let partition = PartitionId(1);
-    harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number: 7 });
+        if is_acknowledged {
+            harness.machine.acknowledge_unknown_outcome(request_id);
+        }
+        for _ in 0..200 {
+            if harness.machine.is_logged_in() {
+                harness.answer_heartbeats(harness.now);
+            }
+            harness.advance_time(10 * MILLISECOND);
+        }
 
-    let events = harness.take_events();
-    let stop = SessionEvent::Stopped(DisconnectReason::Expired(partition));
-    assert!(!events.contains(&stop), "an expired outcome has stopped the session: {events:?}");
+        let stop = SessionEvent::Stopped(DisconnectReason::Expired(PartitionId(1)));
+        assert_eq!(harness.take_events(), Vec::from_iter((!is_acknowledged).then_some(stop)));
+        assert_eq!(harness.machine.is_logged_in(), is_acknowledged);
+        assert_eq!(harness.machine.get_outstanding_count(), usize::from(!is_acknowledged));
+    }
 }
 
 #[test]

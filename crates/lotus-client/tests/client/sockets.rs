@@ -443,6 +443,35 @@ fn start_scripted_gateway(
 }
 
 #[test]
+fn returns_an_expired_outcome_as_an_error_and_continues() {
+    for is_submitted in [false, true] {
+        let first = start_gateway(1, |_| vec![create_logout(LogoutReason::Move, 0)]);
+        let expiry =
+            ServerMessage::ReportsExpired { partition: PartitionId(0), last_report_number: 3 };
+        let replay = vec![expiry, create_replay_complete(0, 3)];
+        let second = start_scripted_gateway(10_000, replay, |stream| {
+            _ = serve_connection(stream, |message| vec![create_refused(get_request_id(&message))]);
+        });
+        let options = SessionOptions { first_gateway_index: 0, ..create_options(&[first, second]) };
+        let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+
+        let expected_id = if is_submitted {
+            let result = client.submit(get_symbol(0), ORDER, TIMEOUT);
+            let Err(ClientError::InDoubt { request_id, .. }) = result else { panic!("{result:?}") };
+            request_id
+        } else {
+            client.send(get_symbol(0), ORDER).unwrap().request_id
+        };
+        let error = (0..6).find_map(|_| client.receive(TIMEOUT).err());
+
+        let Some(ClientError::InDoubt { request_id, .. }) = error else { panic!("{error:?}") };
+        assert_eq!((request_id, client.get_state().get_outstanding_count()), (expected_id, 0));
+        let outcome = client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
+        assert!(matches!(outcome, Outcome::Refused { .. }), "{outcome:?}");
+    }
+}
+
+#[test]
 fn connects_only_once_the_partitions_have_started() {
     let first = start_scripted_gateway(10_000, vec![create_replay_complete(0, 3)], drop);
     let replays = vec![create_replay_complete(0, 3), create_replay_complete(1, 5)];

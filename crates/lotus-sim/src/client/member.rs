@@ -7,7 +7,7 @@ use crate::fix::Garbler;
 use crate::network::HostIndex;
 use crate::random::{MILLISECOND, Random};
 use lotus_check::{SentRequest, SessionEvent as Recorded};
-use lotus_client::{GatewayDirectory, OrderSession, SessionEvent};
+use lotus_client::{GatewayDirectory, OrderSession, SessionAnomaly, SessionEvent};
 use lotus_types::{
     Action, NodeId, PartitionId, QuoteEntry, Report, ReportKind, Request, RequestId, SessionId,
     Symbol, Timestamp,
@@ -336,6 +336,11 @@ impl Member {
             }
             SessionEvent::Pending { partition, request_id } => {
                 (partition, Recorded::Pending(request_id))
+            }
+            SessionEvent::Anomaly(SessionAnomaly::UnknownOutcome { partition, request_id }) => {
+                self.driver.machine.acknowledge_unknown_outcome(request_id);
+                self.send_times.remove(&request_id);
+                (partition, Recorded::UnknownOutcome(request_id))
             }
             SessionEvent::ReportsExpired { partition, last_report_number } => {
                 self.expired_numbers.push((partition, last_report_number));

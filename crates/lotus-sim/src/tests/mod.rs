@@ -9,6 +9,7 @@ mod data_loss;
 mod disconnect;
 mod evidence;
 mod experience;
+mod expired_days;
 mod failover;
 mod feed_thread;
 mod fix;
