@@ -7,5 +7,8 @@
 - **Cause:** the restore logs `StartGeneration` under the backup's rules version, 4, and the leader logs `SetRules(5)` only afterwards.
   So `start_numbers` in crates/lotus-ledger/src/generation.rs stores no report count, and `TradeCursors` does not know the generation.
   It is the remainder of [an earlier bug](trade_cursor_skips_trades_after_restore.md).
-- **Fix:** open. Two options are untried: a restore that creates a cluster of version 5 logs `SetRules(5)` before its generation, or the ledger stores the count when the rules version rises directly after a generation.
-- **Test:** `known_issue_trade_cursor_survives_restore_of_earlier_version` in `lotus-ledger`. It assumes the restore's present order of commands, so the first option needs a test of the restore instead.
+- **Fix:** `SetRules(5)` stores the count for the last generation if its market is still held closed. It is the total minus the sessions' reports in that generation. This also covers a forced recovery
+  and a promotion from a log that lacks `SetRules(5)`. Logging the rules before the generation would not: a forced recovery starts the numbers at an earlier entry.
+- **Cost:** if an operator finalizes between a restore and its opening, a cursor that was saved in between can get `HistoryLost`. Its holder reads the day again.
+  A restore to a cluster of version 4 that then trades keeps the cursors of 0.4.0, because nodes of that release must serve them.
+- **Test:** `counts_the_reports_before_a_generation_that_starts_under_rules_version_4` in `lotus-ledger`.

@@ -128,7 +128,7 @@ struct Generation {
     last_copy_numbers: BTreeMap<FirmId, u64>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     id: GenerationId,
-    /// The number of the partition's earlier reports, if it started under rules version 5.
+    /// The number of the partition's earlier reports, if it has not traded under a rules version before 5.
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     report_count: Option<u64>,
@@ -215,6 +215,22 @@ impl Ledger {
             skips: self.get_skipped().to_vec(),
             generation_starts: starts.collect(),
             discarded_requests: self.discarded_requests.clone(),
+        }
+    }
+
+    /// Must accompany the start of rules version 5. A generation that continues an earlier history
+    /// starts under that history's rules, but its lost part may have had the new ones. While the market
+    /// is held, a later trade cursor is at no trade that its holder could not read again.
+    pub(crate) fn record_generation_report_count(&mut self) {
+        if let Some(generation) = self.generations.generations.last_mut()
+            && self.generations.is_market_held
+        {
+            let mut count = self.sessions.get_report_count();
+            self.sessions.scan_records(0, usize::MAX, |record| {
+                lotus_types::charge_reductions(1);
+                count -= self.sessions.count_generation_reports(record.session);
+            });
+            generation.report_count = Some(count);
         }
     }
 

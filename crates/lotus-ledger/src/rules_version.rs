@@ -40,6 +40,7 @@ impl Ledger {
         }
         if version >= 5 {
             self.record_first_opening(step.timestamp);
+            self.record_generation_report_count();
         }
         if !self.has_group_numbers() && version >= crate::group_counts::GROUP_NUMBERS_VERSION {
             self.start_group_numbers();

@@ -1,32 +1,37 @@
 //! The report counts from which trade cursors identify their generation.
 
-use super::venue::create_venue;
+use super::venue::*;
 use super::*;
 
-/// Returns the number of generations with a report count after `commands` under rules version 4.
-fn count_cursor_generations(commands: [Command; 2]) -> usize {
+const START: Command = Command::StartGeneration(GenerationStart {
+    fork_count: 1,
+    wall_time_us: 5000,
+    first_index: None,
+    id: GenerationId::NONE,
+});
+
+/// Returns the generations' report counts after two reports under rules version 4, and `commands`.
+fn list_report_counts(commands: &[Command]) -> Vec<(u64, u64)> {
     let mut replay = create_venue(1);
+    let orders = [10, 20].map(|session| create_request(session, 0, create_quote(1, Side::Buy, 5)));
     apply_commands(&mut replay, [Command::SetRules(4)]);
-    for command in commands {
-        apply_commands(&mut replay, [command]);
+    for command in orders.iter().chain(commands) {
+        apply_commands(&mut replay, [command.clone()]);
     }
-    replay.ledger.generations.iterate_report_counts().count()
+    replay.ledger.generations.iterate_report_counts().collect()
 }
 
-/// The restore of a backup of version 4 logs its generation before the new rules.
 #[test]
-#[should_panic(expected = "the restored generation has no report count")]
-fn known_issue_trade_cursor_survives_restore_of_earlier_version() {
-    let start = GenerationStart {
-        fork_count: 1,
-        wall_time_us: 5000,
-        first_index: None,
-        id: Default::default(),
-    };
-    let count = count_cursor_generations([Command::SetRules(5), Command::StartGeneration(start)]);
-    assert_eq!(count, 1);
+fn counts_the_reports_before_a_generation_that_starts_under_rules_version_4() {
+    let cancel = create_request(10, 0, Action::Cancel { order_id: OrderId(1), side: Side::Buy });
 
-    let count = count_cursor_generations([Command::StartGeneration(start), Command::SetRules(5)]);
+    assert_eq!(list_report_counts(&[Command::SetRules(5), START]), [(5000, 2)]);
+    assert_eq!(list_report_counts(&[START, cancel, Command::SetRules(5)]), [(5000, 2)]);
+}
 
-    assert_eq!(count, 1, "the restored generation has no report count");
+#[test]
+fn keeps_the_cursors_of_a_generation_that_has_opened_under_rules_version_4() {
+    let opening = create_phase_command(TradingPhase::Continuous);
+
+    assert_eq!(list_report_counts(&[START, opening, Command::SetRules(5)]), []);
 }
