@@ -50,6 +50,7 @@ def format_scalar(element: Element) -> str:
     primitive = element.attrib["primitiveType"]
     if "length" in element.attrib:
         python_type = "str" if primitive == "char" else "bytes"
+        python_type = "int" if element.get("name") == "Excess" else python_type
         arguments = f'"{element.get("length")}s"'
     else:
         python_type, arguments = "int", f'"{INTEGER_FORMATS[primitive]}"'

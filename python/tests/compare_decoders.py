@@ -26,6 +26,8 @@ def list_wire_values(block):
                 yield field.name, list(struct.pack(field.scalar.format, value.encode("latin-1")))
             case bytes(value):
                 yield field.name, list(value)
+            case int(value) if field.is_wide_integer:
+                yield field.name, list(field.encode_value(value))
             case Enum(value=value) | int(value):
                 yield field.name, value
     for name in layout.groups:

@@ -29,6 +29,7 @@ from lotus_exchange import (
 )
 from lotus_exchange.codec import encode_message, take_message
 from lotus_exchange.connection import Connection
+from lotus_exchange.fields import Layout
 from lotus_exchange.ledger import Ledger
 
 CREDENTIALS = Credentials(1, "ab" * 32)
@@ -274,3 +275,11 @@ async def test_takes_the_outcome_that_follows_expired_reports():
     ledger.handle_message(create_report(6, request_id=1))
 
     assert outcome.result() == create_report(6, request_id=1)
+
+
+def test_decodes_appended_fields_and_the_blocks_of_a_release_without_them():
+    layout = Layout(messages.RiskState)
+    wide_block = bytes(111) + (2**70).to_bytes(16, "little") + bytes(16)
+
+    assert layout.decode_block(wide_block)["open_excess"] == 2**70
+    assert layout.decode_block(bytes(95))["open_excess"] == 0

@@ -226,7 +226,16 @@ impl JournalModel {
             self.quotes
                 .count_fill(self.protection.get_firm(actual.0).unwrap_or_default(), &actual.1);
         }
-        let expected = self.output.reports.pop_front();
+        let mut expected = self.output.reports.pop_front();
+        // The journal lacks the peers' trades, with which a side can exceed the whole limit.
+        if let ReportKind::QuoteRejected { reason: RejectReason::TradedNotionalLimit, .. } =
+            actual.1.kind
+            && let Some((_, Report { kind: ReportKind::QuoteRejected { reason, .. }, .. })) =
+                &mut expected
+            && *reason == RejectReason::InsufficientCredit
+        {
+            *reason = RejectReason::TradedNotionalLimit;
+        }
         if expected != Some(actual) {
             add_violation!(violations, "journal report {actual:?}, expected {expected:?}");
         }

@@ -363,8 +363,9 @@ impl JournalModel {
         let group_switches =
             self.risk.scopes.get(&scope).map_or([false; 2], |model| model.kill_switches);
         let limits = scope.iterate_enclosing().map(|scope| self.risk.get_limits(scope));
-        let convert_value = |value: u128| Price(value.min(u64::MAX.into()) as u64);
-        let [traded_value, open_value] = self.sum_exposure(scope).map(convert_value);
+        let max_value = if self.rules_version >= 5 { u128::MAX } else { u64::MAX.into() };
+        let [traded_value, open_value] =
+            self.sum_exposure(scope).map(|value| value.min(max_value).into());
         RiskState {
             risk_group: scope.risk_group,
             is_engaged_by_operator,
@@ -373,7 +374,7 @@ impl JournalModel {
             limits: limits.fold(self.protection.get_limits(scope.firm), RiskLimits::combine_with),
             traded_value,
             open_value,
-            granted_value: convert_value(self.get_grant(scope).unwrap_or(0)),
+            granted_value: self.get_grant(scope).unwrap_or(0).min(max_value).into(),
         }
     }
 
@@ -453,6 +454,19 @@ impl JournalModel {
         let lacks_credit = self.rules_version >= 4
             && !request.symbol.is_reserved()
             && scope.iterate_enclosing().any(exceeds_grant);
+        let exceeds_limit = |scope| {
+            let exposure = self.sum_exposure(scope).iter().sum::<u128>() + added_value;
+            self.find_credit_limit(scope).is_some_and(|limit| exposure > limit.get_value())
+        };
+        let credit_reason = lacks_credit.then(|| {
+            let is_retryable = self.rules_version >= 5
+                && request.action.names_quote_id()
+                && !scope.iterate_enclosing().any(exceeds_limit);
+            match is_retryable {
+                true => RejectReason::InsufficientCredit,
+                false => RejectReason::TradedNotionalLimit,
+            }
+        });
         [
             (RejectReason::QuantityLimit, limits.max_order_quantity, quantity.0.into()),
             (RejectReason::NotionalLimit, limits.max_order_notional, notional),
@@ -460,7 +474,7 @@ impl JournalModel {
         ]
         .into_iter()
         .find_map(|(reason, limit, value)| (limit > 0 && value > limit.into()).then_some(reason))
-        .or(lacks_credit.then_some(RejectReason::TradedNotionalLimit))
+        .or(credit_reason)
     }
 
     pub(crate) fn check_credit_event(&mut self, event: CreditEvent, violations: &mut Violations) {

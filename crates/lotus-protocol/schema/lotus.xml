@@ -31,6 +31,7 @@
     <type name="Timestamp" primitiveType="uint64" description="Nanoseconds since the Unix epoch"/>
     <type name="Date" primitiveType="uint16" description="Days since 1970-01-01; 0 is none"/>
     <type name="Price" primitiveType="uint64" description="Units of 0.0001"/>
+    <type name="Excess" primitiveType="uint8" length="16" description="A little-endian integer: the part of a value above the highest Price"/>
     <type name="AveragePrice" primitiveType="uint64" description="Units of 0.00000001; 0 without a trade"/>
     <type name="OptionalPrice" primitiveType="uint64" presence="optional" description="Null (2^64 - 1) is a market order, or no price"/>
     <type name="OptionalRequestId" primitiveType="uint64" presence="optional" minValue="1" nullValue="0"/>
@@ -766,7 +767,7 @@
     <field name="rejected_count" id="419" type="uint16" offset="46"/>
   </sbe:message>
 
-  <sbe:message name="QuoteRejected" id="144" blockLength="36" sinceVersion="3" description="Report: one side of an entry is invalid, and has no quote now">
+  <sbe:message name="QuoteRejected" id="144" blockLength="37" sinceVersion="3" description="Report: one side of an entry is invalid, and has no quote now">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -774,6 +775,7 @@
     <field name="entry_index" id="421" type="uint16" offset="32"/>
     <field name="side" id="15" type="Side" offset="34"/>
     <field name="reason" id="31" type="RejectReason" offset="35"/>
+    <field name="is_retryable" id="422" type="Boolean" offset="36" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="QuoteProtectionState" id="145" blockLength="62" sinceVersion="3" description="Report: the firm's quote protection in a product, after a request or a trigger">
@@ -787,7 +789,7 @@
     <field name="max_fill_count" id="413" type="uint32" offset="56"/>
     <field name="window_ms" id="414" type="uint16" offset="60"/>
   </sbe:message>
-  <sbe:message name="RiskState" id="160" blockLength="95" sinceVersion="3" description="The switches, limits and exposure of a firm or a risk group in one partition">
+  <sbe:message name="RiskState" id="160" blockLength="143" sinceVersion="3" description="The switches, limits and exposure of a firm or a risk group in one partition">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -803,6 +805,9 @@
     <field name="is_engaged_by_firm" id="320" type="Boolean" offset="92"/>
     <field name="is_engaged_by_operator" id="321" type="Boolean" offset="93"/>
     <field name="is_engaged_by_group" id="500" type="Boolean" offset="94"/>
+    <field name="traded_excess" id="510" type="Excess" offset="95" sinceVersion="3"/>
+    <field name="open_excess" id="511" type="Excess" offset="111" sinceVersion="3"/>
+    <field name="granted_excess" id="512" type="Excess" offset="127" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="DropCopySkipped" id="161" blockLength="18" sinceVersion="3" description="The next reports of a drop copy channel belong to other risk groups">
     <field name="number" id="35" type="uint64" offset="0"/>

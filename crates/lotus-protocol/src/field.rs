@@ -75,6 +75,7 @@ define_fields! {
     u16 as "uint16" [2]: u16::to_le_bytes, u16::from_le_bytes;
     u32 as "uint32" [4]: u32::to_le_bytes, u32::from_le_bytes;
     u64 as "uint64" [8]: u64::to_le_bytes, u64::from_le_bytes;
+    u128 as "Excess" [16]: u128::to_le_bytes, u128::from_le_bytes;
     Symbol as "Symbol" [8]: |symbol| symbol.0, Symbol;
     ClientOrderId as "ClientOrderId" [40]: |text| pad_text(&text), |bytes| parse_text(&bytes);
     Account as "Account" [32]: |text| pad_text(&text), |bytes| parse_text(&bytes);
@@ -109,9 +110,9 @@ define_newtypes! {
     Timestamp(u64) as "Timestamp" [8];
 }
 
-/// Defines one-byte enumerations.
+/// Defines one-byte enumerations. A member after `|` has no value of its own in the protocol.
 macro_rules! define_enumerations {
-    ($($type:ty as $name:literal { $($value:literal => [$($member:tt)+],)* })*) => {
+    ($($type:ty as $name:literal { $($value:literal => [$($member:tt)+] $(| [$alias:pat])?,)* })*) => {
         $(impl Field for $type {
             const LENGTH: usize = 1;
             #[cfg(test)]
@@ -119,7 +120,7 @@ macro_rules! define_enumerations {
 
             #[inline(always)]
             fn write(&self, bytes: &mut [u8]) {
-                bytes[0] = match self { $($($member)+ => $value,)* };
+                bytes[0] = match self { $($($member)+ $(| $alias)? => $value,)* };
             }
 
             #[inline(always)]
@@ -227,7 +228,7 @@ define_enumerations! {
         33 => [Self::QuantityLimit],
         34 => [Self::NotionalLimit],
         35 => [Self::OpenOrderLimit],
-        36 => [Self::TradedNotionalLimit],
+        36 => [Self::TradedNotionalLimit] | [Self::InsufficientCredit],
         37 => [Self::QuoteProtection],
         38 => [Self::ReservedOrderId],
         39 => [Self::InvalidEntryCount],

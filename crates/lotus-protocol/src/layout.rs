@@ -3,7 +3,8 @@
 //! Each row gives the template id, the schema name, the root block's fields in wire order, an
 //! optional group or text, and the Rust value, which serves as both pattern and constructor.
 //! Fields are only ever appended, and `schema/lotus.xml` changes with them. A field that a later
-//! version adds has `= value`, which is its value in a block that ends before it.
+//! version adds has `= value`, which is its value in a block that ends before it. Where the fields
+//! differ from the parts of the value, `encode` and `decode` convert between them.
 
 use crate::{
     ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
@@ -13,7 +14,7 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Account, Action, Auction, AveragePrice, BrokenExecution, BusinessDate, CancelReason,
+    Account, Action, Amount, Auction, AveragePrice, BrokenExecution, BusinessDate, CancelReason,
     CancelScope, Capacity, ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId,
     Instrument, LimitKind, Liquidity, OrderId, OrderNames, OrderOptions, OrderTerms, PartitionId,
     Price, ProtectionAction, Quantity, QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report,
@@ -71,6 +72,7 @@ macro_rules! define_codec {
     ($message:ident $(except [$excluded:pat])?: $(
         $template_id:literal $name:ident { $($field:ident: $type:ty $(= $default:expr)?),* $(,)? }
         $(+ { $tail:ident: $tail_type:ty })? = [$($value:tt)+]
+        $(encode { $($encode:tt)+ } decode { $($decode:tt)+ })?
     )*) => {
         impl Message for $message {
             fn encode_frame(&self) -> Vec<u8> {
@@ -102,6 +104,7 @@ macro_rules! define_codec {
             pub(crate) fn encode_inlined(&self, output: &mut Vec<u8>) {
                 match self {$(
                     $($value)+ => {
+                        $($($encode)+)?
                         const BLOCK_LENGTH: usize = 0 $(+ <$type>::LENGTH)*;
                         let tail_length = 0 $(+ $tail.get_length())?;
                         let start = output.len();
@@ -143,6 +146,7 @@ macro_rules! define_codec {
                             _ => _block.read::<$type>(stringify!($field))?,
                         };)*
                         $(let $tail = <$tail_type>::read(&mut body, stringify!($tail))?;)?
+                        $($($decode)+)?
                         Ok(Some(visit($($value)+, HEADER_LENGTH + frame.body.len())))
                     })*
                     undefined => Err(ProtocolError::TemplateId(undefined)),
@@ -577,10 +581,12 @@ define_codec! { ServerMessage:
 
     144 QuoteRejected {
         number: u64, timestamp: Timestamp, symbol: Symbol, quote_request_id: RequestId,
-        entry_index: u16, side: Side, reason: RejectReason,
+        entry_index: u16, side: Side, reason: RejectReason, is_retryable: bool = false,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::QuoteRejected {
         request_id: quote_request_id, entry_index, side, reason,
     } })]
+    encode { let is_retryable = &(*reason == RejectReason::InsufficientCredit); }
+    decode { let reason = if is_retryable { RejectReason::InsufficientCredit } else { reason }; }
 
     145 QuoteProtectionState {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: Option<RequestId>,
@@ -595,17 +601,36 @@ define_codec! { ServerMessage:
         max_order_quantity: u64, max_order_notional: u64, max_open_orders: u64,
         max_traded_notional: u64, traded_value: Price, open_value: Price, granted_value: Price,
         risk_group: RiskGroupId, is_engaged_by_firm: bool, is_engaged_by_operator: bool,
-        is_engaged_by_group: bool,
-    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::RiskState {
-        request_id,
-        state: RiskState {
+        is_engaged_by_group: bool, traded_excess: u128 = 0, open_excess: u128 = 0,
+        granted_excess: u128 = 0,
+    } = [Self::Report(Report {
+        number, timestamp, symbol, kind: ReportKind::RiskState { request_id, state },
+    })]
+    encode {
+        let RiskState {
+            limits, traded_value, open_value, granted_value, risk_group, is_engaged_by_firm,
+            is_engaged_by_operator, is_engaged_by_group,
+        } = *state;
+        let RiskLimits {
+            max_order_quantity, max_order_notional, max_open_orders, max_traded_notional,
+        } = &limits;
+        let (risk_group, is_engaged_by_firm, is_engaged_by_operator, is_engaged_by_group) =
+            (&risk_group, &is_engaged_by_firm, &is_engaged_by_operator, &is_engaged_by_group);
+        let (traded_value, traded_excess) = &traded_value.split_excess();
+        let (open_value, open_excess) = &open_value.split_excess();
+        let (granted_value, granted_excess) = &granted_value.split_excess();
+    }
+    decode {
+        let state = RiskState {
             limits: RiskLimits {
                 max_order_quantity, max_order_notional, max_open_orders, max_traded_notional,
             },
-            traded_value, open_value, granted_value, risk_group, is_engaged_by_firm,
-            is_engaged_by_operator, is_engaged_by_group,
-        },
-    } })]
+            traded_value: Amount::from_parts(traded_value, traded_excess),
+            open_value: Amount::from_parts(open_value, open_excess),
+            granted_value: Amount::from_parts(granted_value, granted_excess),
+            risk_group, is_engaged_by_firm, is_engaged_by_operator, is_engaged_by_group,
+        };
+    }
 
     161 DropCopySkipped { number: u64, count: u64, partition: PartitionId }
     = [Self::DropCopySkipped { partition, number, count }]

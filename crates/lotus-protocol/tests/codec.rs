@@ -271,7 +271,8 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             request_id,
             entry_index: numbers[7] as u16,
             side,
-            reason: RejectReason::QuoteProtection,
+            reason: [RejectReason::TradedNotionalLimit, RejectReason::InsufficientCredit]
+                [usize::from(is_set)],
         },
         ReportKind::QuoteProtectionState {
             request_id: is_set.then_some(request_id),
@@ -291,7 +292,9 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
                 risk_group: RiskGroupId(numbers[7] as u32),
                 is_engaged_by_group: is_set,
                 limits: RiskLimits { max_open_orders: numbers[6], ..Default::default() },
-                open_value: price,
+                traded_value: u128::from(price.0).into(),
+                open_value: (u128::from(numbers[5]) << 50).into(),
+                granted_value: (u128::from(numbers[4]) << 4).into(),
                 ..Default::default()
             },
         },

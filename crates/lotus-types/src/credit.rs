@@ -1,6 +1,6 @@
 //! A partition's part of a credit limit.
 
-use crate::{PartitionId, Price, RiskGroupId, RiskLimits, RiskScope};
+use crate::{Amount, PartitionId, Price, RiskGroupId, RiskLimits, RiskScope};
 use serde::{Deserialize, Serialize};
 
 /// The sum of all partitions' *shares* of one credit limit. A share is a fraction, so that a change
@@ -12,7 +12,7 @@ pub const TOTAL_CREDIT_SHARE: u128 = 1_000_000_000_000_000_000;
 pub struct CreditLimit(u128);
 
 impl CreditLimit {
-    /// The highest `max_traded_notional` that a command may set: a [`RiskState`] can state no more.
+    /// The highest `max_traded_notional` that a command may set: programs for release 0.4.0 can read no more.
     pub const MAX_NEW_NOTIONAL: u64 = u64::MAX / Price::SCALE;
     /// A higher limit, in currency units, has the same effect. Its product with a share fits 128 bits.
     const MAX_NOTIONAL: u64 = 10_000_000_000_000_000;
@@ -77,7 +77,10 @@ pub enum CreditEvent {
 }
 
 /// The switches, limits and exposure of a firm or a risk group, in one partition.
+///
+/// It is packed, because it would otherwise enlarge every report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[repr(Rust, packed)]
 pub struct RiskState {
     /// [`RiskGroupId::NONE`] for the whole firm.
     pub risk_group: RiskGroupId,
@@ -90,11 +93,11 @@ pub struct RiskState {
     /// The lowest of the operator's, the firm's and the group's limits.
     pub limits: RiskLimits,
     /// The value of today's trades in this partition, once the firm has had a credit limit.
-    pub traded_value: Price,
+    pub traded_value: Amount,
     /// The value of the live orders in this partition, once the firm has had a credit limit.
-    pub open_value: Price,
+    pub open_value: Amount,
     /// This partition's part of the scope's own `max_traded_notional`, or 0 without one.
-    pub granted_value: Price,
+    pub granted_value: Amount<9>,
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 //! fields and variants is part of the journal format, and new variants go last.
 
 mod admission;
+mod amount;
 mod audit;
 mod cache;
 mod credit;
@@ -35,6 +36,7 @@ mod trade_break;
 mod versions;
 
 pub use admission::{OrderingClass, RateClass};
+pub use amount::Amount;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};

@@ -412,6 +412,13 @@ pub enum RejectReason {
          order and the instrument has no reference price"
     )]
     LimitPriceRequired,
+    /// From rules version 5, for a side of a quote: only the partition's part of a credit limit is
+    /// used up. The protocol states it as `TradedNotionalLimit` with `is_retryable`.
+    #[error(
+        "the quote needs a part of max_traded_notional that other partitions hold; they transfer it \
+         unless it is in use, so send the quote again"
+    )]
+    InsufficientCredit,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

@@ -73,7 +73,7 @@ impl Price {
 
     /// Formats the price in currency units, with two to four decimal places.
     pub fn format_decimal(self) -> String {
-        format_fixed_point(self.0, Self::SCALE)
+        format_fixed_point(self.0.into(), Self::SCALE)
     }
 }
 
@@ -95,11 +95,12 @@ impl AveragePrice {
 
     /// Formats the price in currency units, with two to eight decimal places.
     pub fn format_decimal(self) -> String {
-        format_fixed_point(self.0, Self::SCALE)
+        format_fixed_point(self.0.into(), Self::SCALE)
     }
 }
 
-fn format_fixed_point(units: u64, scale: u64) -> String {
+pub(crate) fn format_fixed_point(units: u128, scale: u64) -> String {
+    let scale = u128::from(scale);
     let fraction = format!("{:01$}", units % scale, scale.ilog10() as usize);
     format!("{}.{:0<2}", units / scale, fraction.trim_end_matches('0'))
 }

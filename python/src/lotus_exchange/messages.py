@@ -30,6 +30,8 @@ Date = Annotated[int, Scalar("H")]
 """Days since 1970-01-01; 0 is none."""
 Price = Annotated[int, Scalar("Q")]
 """Units of 0.0001."""
+Excess = Annotated[int, Scalar("16s")]
+"""A little-endian integer: the part of a value above the highest Price."""
 AveragePrice = Annotated[int, Scalar("Q")]
 """Units of 0.00000001; 0 without a trade."""
 OptionalPrice = Annotated[int | None, Scalar("Q", null_value=18446744073709551615)]
@@ -1095,6 +1097,7 @@ class QuoteRejected:
     entry_index: Uint16
     side: Side
     reason: RejectReason
+    is_retryable: bool = False
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -1133,6 +1136,9 @@ class RiskState:
     is_engaged_by_firm: bool
     is_engaged_by_operator: bool
     is_engaged_by_group: bool
+    traded_excess: Excess = 0
+    open_excess: Excess = 0
+    granted_excess: Excess = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -272,7 +272,10 @@ class Session(FailoverSession):
         return await asyncio.gather(*requests)
 
     async def fetch_risk_states(self, *, risk_group: int = 0) -> list[Outcome]:
-        """Returns one outcome per partition, which is a `RiskState` unless it failed."""
+        """Returns one outcome per partition, which is a `RiskState` unless it failed.
+
+        Add the `*_excess` of each value, which is 0 unless the value exceeds 64 bits.
+        """
         symbols = await self._list_wildcards()
         requests = self._submit_requests(RiskStatusRequest, symbols, risk_group=risk_group)
         return await asyncio.gather(*requests)

@@ -299,7 +299,8 @@ impl Response<'_> {
         let code: u32 = match reason {
             UnknownSymbol => 1,
             Halted | Closed => 2,
-            QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
+            QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit
+            | InsufficientCredit => 3,
             WouldTrade => 7,
             InvalidPrice | PriceOutOfBand => 8,
             KillSwitch | QuoteProtection | NotPermitted => 9,

@@ -139,16 +139,19 @@ impl Ledger {
         let credit = &self.risk_controls.credit;
         let account = credit.find_account(scope);
         let grant = self.find_credit_limit(scope).map_or(0, |limit| self.get_grant(scope, limit));
-        let convert_value = |value: u128| Price(value.try_into().unwrap_or(u64::MAX));
+        // Release 0.4.0 decodes only 64 bits.
+        let max_value = if self.rules_version >= 5 { u128::MAX } else { u64::MAX.into() };
+        let [traded_value, open_value] =
+            account.map_or([0; 2], |it| [it.traded_value, it.open_value]);
         RiskState {
             risk_group: scope.risk_group,
             is_engaged_by_operator: firm.is_killed_by_operator,
             is_engaged_by_firm: firm.is_killed_by_firm || controls.is_killed_by_firm,
             is_engaged_by_group: controls.is_killed_by_group,
             limits: self.combine_limits(scope),
-            traded_value: convert_value(account.map_or(0, |account| account.traded_value)),
-            open_value: convert_value(account.map_or(0, |account| account.open_value)),
-            granted_value: convert_value(grant),
+            traded_value: traded_value.min(max_value).into(),
+            open_value: open_value.min(max_value).into(),
+            granted_value: grant.min(max_value).into(),
         }
     }
 
@@ -199,6 +202,9 @@ impl Ledger {
                     // The rejection also removes the side's old quote.
                     self.risk_controls.credit.uncovered_quote_value +=
                         compute_value(order.price.min(Price::MAX), order.total_quantity);
+                    if self.rules_version >= 5 {
+                        return RejectReason::InsufficientCredit;
+                    }
                 } else {
                     self.report_shortage(origin, order.added_value, step.sink);
                 }

@@ -165,7 +165,7 @@ fn answers_a_first_credit_limit_with_the_exposure_of_all_live_orders() {
     let Some(ReportKind::RiskState { state, .. }) = complete_jobs(replay) else {
         panic!("no outcome")
     };
-    assert_eq!(state.open_value, Price(20 * 2 * (90 + 110) + 37 * 10));
+    assert_eq!(state.open_value.get_units(), 20 * 2 * (90 + 110) + 37 * 10);
 }
 
 #[test]
@@ -193,8 +193,8 @@ fn confirms_no_first_limit_at_any_pause_of_its_scan() {
                 let check = ledger.iterate_limit_checks().next().unwrap();
                 let is_confirmed =
                     ledger.list_deficits(check).is_some_and(|it| !it.contains(&scope));
-                let open_value = ledger.get_risk_state(scope).open_value;
-                assert!(!is_confirmed || open_value == Price(20 * 2 * (90 + 110)), "{open_value}");
+                let open_value = ledger.get_risk_state(scope).open_value.get_units();
+                assert!(!is_confirmed || open_value == 20 * 2 * (90 + 110), "{open_value}");
                 pause_count += 1;
             }
         }

@@ -218,8 +218,7 @@ fn rejects_a_credit_limit_that_no_report_can_state_from_rules_version_5() {
 }
 
 #[test]
-#[should_panic(expected = "the open value is capped")]
-fn known_issue_risk_state_caps_large_values() {
+fn reports_an_open_value_of_more_than_64_bits() {
     let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
     let mut replay = create_market(rules, RiskLimits::default());
     let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
@@ -236,5 +235,5 @@ fn known_issue_risk_state_caps_large_values() {
 
     let state = replay.ledger.get_risk_state(RiskScope::from_firm(FirmId(1)));
     let expected = 3 * u128::from(price * Price::SCALE) * u128::from(quantity);
-    assert_eq!(u128::from(state.open_value.0), expected, "the open value is capped");
+    assert_eq!(state.open_value.get_units(), expected);
 }

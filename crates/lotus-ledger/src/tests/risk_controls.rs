@@ -48,7 +48,7 @@ fn set_credit_limit(replay: &mut Replay, risk_group: RiskGroupId, value: u64) {
 
 fn get_exposure(replay: &Replay, risk_group: RiskGroupId) -> [u64; 2] {
     let state = replay.ledger.get_risk_state(RiskScope { risk_group, ..FIRM });
-    [state.traded_value, state.open_value].map(|value| value.0 / Price::SCALE)
+    [state.traded_value, state.open_value].map(|value| value.get_units() as u64 / Price::SCALE)
 }
 
 fn create_merge(
@@ -122,6 +122,27 @@ fn rejects_only_an_order_that_no_transfer_can_cover() {
         outcomes,
         [None, Some(ReportKind::Rejected { reason: RejectReason::TradedNotionalLimit, .. })]
     ));
+}
+
+#[test]
+fn marks_the_rejection_of_a_quote_that_a_transfer_can_cover_from_rules_version_5() {
+    use RejectReason::{InsufficientCredit, TradedNotionalLimit};
+    for (version, shortage_reason) in [(4, TradedNotionalLimit), (5, InsufficientCredit)] {
+        let mut replay = create_market();
+        set_credit_limit(&mut replay, RiskGroupId::NONE, 100);
+        apply_commands(&mut replay, [Command::SetRules(version)]);
+
+        let reasons = [50, 51, 100, 101].map(|quantity| {
+            let quote = create_mass_quote(10, 0..1, [(Price::SCALE, quantity), (0, 0)]);
+            match apply_commands(&mut replay, [quote]).reports[0].kind {
+                ReportKind::QuoteRejected { reason, .. } => Some(reason),
+                _ => None,
+            }
+        });
+
+        assert_eq!(reasons[0], None);
+        assert_eq!(reasons[1..], [shortage_reason, shortage_reason, TradedNotionalLimit].map(Some));
+    }
 }
 
 #[test]
@@ -300,7 +321,9 @@ fn set_default_limit(replay: &mut Replay, max_traded_notional: u64) {
 }
 
 fn get_grant(replay: &Replay, firm: u32) -> u64 {
-    replay.ledger.get_risk_state(RiskScope::from_firm(FirmId(firm))).granted_value.0 / Price::SCALE
+    replay.ledger.get_risk_state(RiskScope::from_firm(FirmId(firm))).granted_value.get_units()
+        as u64
+        / Price::SCALE
 }
 
 #[test]

@@ -37,8 +37,11 @@ fn describe_risk_state(state: lotus_types::RiskState) -> (String, Value) {
         max_open_orders,
         max_traded_notional,
     } = limits;
-    let [traded, open, granted] =
-        [traded_value, open_value, granted_value].map(Price::format_decimal);
+    let [traded, open, granted] = [
+        traded_value.format_decimal(),
+        open_value.format_decimal(),
+        granted_value.format_decimal(),
+    ];
     let switches = [
         (is_engaged_by_operator, "operator"),
         (is_engaged_by_firm, "firm"),

@@ -189,7 +189,7 @@ fn collects_the_credit_of_all_sides_of_a_mass_quote_at_once() {
         }
         let scope = get_scope(simulation);
         let values = read_ledgers(simulation, |ledger| ledger.get_risk_state(scope).open_value);
-        assert_eq!(values[1], Price(30 * Price::SCALE));
+        assert_eq!(values[1].get_units(), u128::from(30 * Price::SCALE));
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());

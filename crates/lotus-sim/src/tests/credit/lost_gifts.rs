@@ -31,7 +31,9 @@ fn run_through_logouts(simulation: &mut Simulation, duration: u64) {
 
 fn list_open_values(simulation: &mut Simulation) -> [u64; 3] {
     let scope = get_scope(simulation);
-    read_ledgers(simulation, |ledger| ledger.get_risk_state(scope).open_value.0 / Price::SCALE)
+    read_ledgers(simulation, |ledger| {
+        ledger.get_risk_state(scope).open_value.get_units() as u64 / Price::SCALE
+    })
 }
 
 #[test]
