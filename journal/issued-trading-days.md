@@ -23,12 +23,26 @@ All partitions that start the hours of a day number do so under the same busines
 The recall is a two-phase commit whose decision is a compare-and-set of one record, so no coordinator has state. Its price: a partition
 that is cut off between its answer and the decision cannot open until it learns the decision. No protocol avoids that, because it
 observes the same whether the change committed or not. A recall therefore starts only while every partition has a leader, and is aborted after 5 s.
-New hours for the same dates need no recall, because postponing the close is most useful while a partition is down.
+New hours for the same dates first needed no recall, because postponing the close is most useful while a partition is down; see below.
 
 The model in `lotus-days` runs the real rules for two partitions, three times, two calendars, an extra day and two recalls. It has about 200,000 states and no
 violation. It finds one if an old answer counts, if one answer suffices, or if a partition opens during a recall.
 
 In one run of a test build on a busy host, a change with a recall took 0.3 s on 6 nodes and 0.5 to 0.7 s on 16. One without took 0.2 s and 0.4 s.
+
+## A hold time for every change of the schedule
+
+Without a recall, [a cut-off partition closed at the old time](bugs/cut_off_partition_ends_day_early.md). With the recall above, it [could open no day](bugs/recalled_day_waits_for_control_group.md),
+whichever the change concerned, and still closed a started one at the old time. From cluster version 5, a new schedule's recall therefore withholds a time instead of days:
+
+1. A first recall has no hold time. It shows that all partitions answer, and their positions give the new plan.
+2. A second one has the first time at which the plans differ. A partition follows the old plan up to then, and afterwards accepts only cancels.
+3. The change commits if, with the new answers, the plans still agree before that time. Otherwise step 2 repeats with the earlier time.
+
+The invariant needs no clock: a partition binds only days that start before the hold time, and those keep their dates. The model has 680,000 states with this recall, and finds two dates if step 3 is omitted.
+
+One partition can log the recall just before a transition and another just after it. So a partition answers only once it has made the transitions before the hold time, and a recall is withdrawn
+when one at or after that time is less than a second away. Without a fault, the hold therefore never delays a scheduled transition.
 
 ## Decisions within it
 
@@ -38,8 +52,8 @@ In one run of a test build on a busy host, a change with a recall took 0.3 s on 
 - **Only an operator's end of day is shared.** If scheduled ends were, a partition that was cut off from longer hours would end everyone's day on its return.
 - **One path starts a plan:** after creation, upgrade, restore and a forced recovery of the control group, a recall collects the partitions' positions.
   A backup therefore needs no copy of the record.
-- **A majority of all members' clocks must show a stage.** Before, the known clocks decided. Now three right clocks of six stop a scheduled market
-  if all three nodes restart while the others are down, because they cannot be told from three equally wrong ones. An operator's phase overrides that.
+- **A majority of all members' clocks must show a stage.** Before, the known clocks decided. Now three right clocks of seven stop a scheduled market
+  if all three nodes restart while the others are down, because they cannot be told from three equally wrong ones. [Half suffice](bugs/clock_minority_stops_market.md). An operator's phase overrides that.
 
 ## Wrong guesses
 

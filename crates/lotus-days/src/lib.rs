@@ -12,8 +12,14 @@
 //!    day that is not [bound](DayPosition::is_bound) yet, and reports its [`DayPosition`].
 //! 4. The change commits only with the reports of all partitions for that recall, and keeps the
 //!    date of every bound day. That commit, or an abort, ends the recall.
+//!
+//! A new schedule has a stricter invariant: **no partition that has answered its recall follows the
+//! old one where the two differ.** Its recall, [`RecallPurpose::Schedule`], replaces the limit of rule 3
+//! by a time. The partition follows its plan until then, and afterwards waits for the decision. The
+//! change commits only if the plans [agree](DayPlan::find_first_difference) before that time.
 
 mod calendar;
+mod difference;
 mod plan;
 mod progress;
 mod register;

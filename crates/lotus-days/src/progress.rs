@@ -1,7 +1,7 @@
 //! A partition's side: its copy of the register, and how far it has followed the current day.
 
 use crate::{
-    DayEnd, DayPosition, DayRecord, DayRegister, Recall, RecallPurpose, RegisterVersion,
+    DayEnd, DayPlan, DayPosition, DayRecord, DayRegister, Recall, RecallPurpose, RegisterVersion,
     ScheduledTransition, Stage,
 };
 use jiff::civil::Date;
@@ -62,7 +62,7 @@ pub enum WaitCause {
     /// It has no record of the day.
     #[error("the control group has not issued the day, which needs its quorum and every partition")]
     NotIssued,
-    /// It has given the day back.
+    /// It has given the day back, or does not know which hours apply.
     #[error("a change of the trading days awaits the control group")]
     Recalled,
     /// No majority of the members' clocks shows one stage.
@@ -336,10 +336,34 @@ impl DayProgress {
                 DayStep::Idle(None)
             };
         };
+        let follow_plan = |times| self.follow_plan(plan, number, times);
+        match self.register.recall.map(|recall| recall.purpose) {
+            Some(RecallPurpose::Schedule { hold_time: Some(hold_time), .. }) => {
+                let Some(times) = times else { return DayStep::Wait(WaitCause::ClocksDisagree) };
+                let last_time = Timestamp(hold_time.0.saturating_sub(1));
+                match follow_plan(Some(times.map(|time| time.min(last_time)))) {
+                    DayStep::Idle(_) if times[1] >= hold_time => DayStep::Wait(WaitCause::Recalled),
+                    DayStep::Idle(time) => DayStep::Idle(time.into_iter().chain([hold_time]).min()),
+                    step => step,
+                }
+            }
+            Some(RecallPurpose::Schedule { hold_time: None, .. }) => follow_plan(times),
+            _ => match follow_plan(times) {
+                DayStep::Propose(command) if self.is_recalled(state) => {
+                    restrict_recalled_command(command, state)
+                }
+                step => step,
+            },
+        }
+    }
+
+    /// Returns the step that `plan` has for day `number`, regardless of a recall.
+    fn follow_plan(&self, plan: &DayPlan, number: u32, times: Option<[Timestamp; 2]>) -> DayStep {
         let Some(day) = plan.find_day(number) else { return DayStep::Idle(None) };
         let plan_step_at = |time| match (plan.find_end_time(number), day.hours.find_stage(time)) {
             (Some(end_time), _) if end_time <= time => {
-                end_day(DayEnd::from_schedule(number, end_time).uncross_deadline)
+                let uncross_deadline = DayEnd::from_schedule(number, end_time).uncross_deadline;
+                DayStep::Propose(DayCommand::End { uncross_deadline })
             }
             (_, stage) if Some(stage) > self.stage && day.hours.get_start_time().is_some() => {
                 DayStep::Propose(DayCommand::EnterStage(stage))
@@ -347,12 +371,7 @@ impl DayProgress {
             _ => DayStep::Idle(plan.find_transition(number, self.stage).map(|(time, _)| time)),
         };
         match times.map(|times| times.map(plan_step_at)) {
-            Some([step, other_step]) if step == other_step => match step {
-                DayStep::Propose(command) if self.is_recalled(state) => {
-                    restrict_recalled_command(command, state)
-                }
-                _ => step,
-            },
+            Some([step, other_step]) if step == other_step => step,
             _ => DayStep::Wait(WaitCause::ClocksDisagree),
         }
     }

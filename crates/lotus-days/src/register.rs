@@ -67,8 +67,16 @@ pub enum RecallPurpose {
     FirstDays,
     /// [`DayRegister::insert_extra_day`] with this day number.
     ExtraDay(u32, DayAction),
-    /// [`DayRegister::change_schedule`] by the operator's command with this id.
+    /// What cluster version 4 has in place of [`Schedule`](Self::Schedule), with the command's id.
     Command(u64),
+    /// [`DayRegister::change_hours`] or [`DayRegister::change_schedule`], from cluster version 5.
+    Schedule {
+        /// The operator's command.
+        command_id: u64,
+        /// From this time on, a partition neither trades nor makes a transition. The first recall
+        /// of a command has none, so that it stops no partition unless all answer.
+        hold_time: Option<Timestamp>,
+    },
 }
 
 /// A partition's answer to a [`Recall`], or the merged answers of all.
@@ -291,8 +299,8 @@ impl DayRegister {
         self.end_recall(position, plan);
     }
 
-    /// Applies a new schedule without a recall, and returns true, if that changes no number's date
-    /// and starts no day at once.
+    /// Applies a new schedule without the partitions' positions, and returns true, if that changes
+    /// no number's date and starts no day at once.
     pub fn change_hours(
         &mut self,
         calendar: &dyn TradingCalendar,

@@ -319,7 +319,10 @@ impl MarketController {
             self.wait = Some((cause, now));
             tracing::warn!(partition = %partition.id, "the schedule waits, because {cause}");
         }
-        step != DayStep::Postpone && cause != WaitCause::CreditUnknown && !days.ignores_clocks()
+        step == DayStep::Wait(WaitCause::Recalled)
+            || step != DayStep::Postpone
+                && cause != WaitCause::CreditUnknown
+                && !days.ignores_clocks()
     }
 
     /// Returns the next commands that bring the instruments into a closing auction whose time is over.

@@ -17,12 +17,13 @@ use std::sync::Arc;
 const REPEAT_INTERVAL: u64 = 20 * MILLISECOND;
 
 /// One run of `lotus admin set`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SettingsCommand {
     pub id: u64,
     pub node: HostIndex,
     pub settings: &'static str,
     pub start: Option<ScheduleStart>,
+    pub omitted_partitions: &'static [u16],
 }
 
 /// Returns `calendar` with a holiday or with other hours, no calendar, or a first one.
@@ -59,8 +60,9 @@ impl DayOperator {
     pub fn draw_command(&mut self, simulation: &Simulation) {
         let (plan, random) = (&simulation.plan, &mut self.random);
         if plan.has_market_features && plan.heavy_member.is_none() && random.draw_chance(20) {
+            let id = random.generate_seed();
             let command = SettingsCommand {
-                id: random.generate_seed(),
+                id,
                 node: random.draw_index(plan.nodes.len()),
                 settings: random.choose(&["", RESCHEDULED_SETTINGS, RESCHEDULED_SETTINGS]),
                 start: random.choose(&[
@@ -68,6 +70,7 @@ impl DayOperator {
                     Some(ScheduleStart::Now),
                     Some(ScheduleStart::NextDay),
                 ]),
+                omitted_partitions: if id % 4 == 0 { &[0] } else { &[] },
             };
             self.commands
                 .push((command, simulation.now + random.choose(&[50, 3000, 3000]) * MILLISECOND));
@@ -115,6 +118,7 @@ impl Simulation {
                 previous,
                 settings,
                 schedule_start: command.start,
+                omitted_partitions: command.omitted_partitions.to_vec(),
             }];
             let (command_id, base_version) = (command.id, reference.get_version());
             let request = ChangeRequest { command_id, base_version, first_index: 0, changes };

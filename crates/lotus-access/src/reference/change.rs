@@ -54,6 +54,10 @@ pub enum ReferenceChange {
         settings: String,
         /// The first day of a new schedule, if the operator has chosen it.
         schedule_start: Option<lotus_days::ScheduleStart>,
+        /// The partitions whose answers other hours do not await. The operator accepts that they
+        /// follow the old hours while they are cut off.
+        #[serde(default)]
+        omitted_partitions: Vec<u16>,
     },
     /// Writes a whole record. It can revoke an existing login, but gives it no secret.
     Import(ReferenceRecord),

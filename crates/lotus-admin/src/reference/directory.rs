@@ -132,6 +132,7 @@ impl Directory {
         let pending = PendingRetention::parse(&previous).apply_change(settings, overrides);
         Ok(ReferenceChange::ReplaceSettings {
             schedule_start: None,
+            omitted_partitions: Vec::new(),
             previous,
             settings: pending.format_settings(settings),
         })

@@ -178,14 +178,16 @@ pub fn prepare_settings_change(
     Directory::fetch_summary(config, None)?.prepare_settings_change(config, overrides)
 }
 
-/// Waits until `version` is in effect in every partition and on every connected node. Returns the
-/// nodes that did not answer, or that are isolated and lack `version`.
+/// Waits until `version` is in effect in all but `omitted_partitions` and on every connected node.
+/// Returns the nodes that did not answer, or that are isolated and lack `version`.
 pub fn wait_for_reference_version(
     config: &ClusterConfig,
     version: u64,
+    omitted_partitions: &[u16],
     timeout: Duration,
 ) -> Result<Vec<u16>> {
-    let mut partitions: BTreeSet<_> = (0..config.partition_count).collect();
+    let mut partitions: BTreeSet<_> =
+        (0..config.partition_count).filter(|id| !omitted_partitions.contains(id)).collect();
     retry_until(timeout, || {
         let mut answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
             client.get_json::<ReferenceVersions>("/reference/versions")
@@ -212,7 +214,7 @@ pub fn wait_for_reference_version(
 pub fn delist_instrument(config: &ClusterConfig, symbol: Symbol, timeout: Duration) -> Result<()> {
     let change = ReferenceChange::DelistInstrument(symbol);
     let (version, _) = commit_reference_changes(config, &[change], timeout)?;
-    wait_for_reference_version(config, version, timeout).map(drop)
+    wait_for_reference_version(config, version, &[], timeout).map(drop)
 }
 
 #[cfg(test)]

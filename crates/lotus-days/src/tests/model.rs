@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, HashSet};
 
 const TIMES: [(i8, u64); 3] = [(1, 1800), (2, 1100), (3, 1100)];
 const CALENDARS: [Calendar; 2] = [REGULAR, Calendar { holiday: 2, ..REGULAR }];
+const SCHEDULE_RECALL: RecallPurpose = RecallPurpose::Schedule { command_id: 1, hold_time: None };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum PlantedBug {
     AcceptsOldAnswer,
     AcceptsOneAnswer,
     OpensDuringRecall,
+    IgnoresDifference,
 }
 
 #[derive(Clone, Serialize)]
@@ -55,10 +57,22 @@ impl World {
             );
             return Some(());
         }
-        self.calendar_index ^= 1;
-        self.register
-            .change_schedule(&position, Some(&CALENDARS[self.calendar_index]), now, None)
-            .ok()
+        let mut register = self.register.clone();
+        register
+            .change_schedule(&position, Some(&CALENDARS[self.calendar_index ^ 1]), now, None)
+            .ok()?;
+        if let RecallPurpose::Schedule { command_id, hold_time } = recall.purpose
+            && let (Some(plan), Some(new_plan)) = (&self.register.plan, &register.plan)
+            && let Some(time) = plan.find_first_difference(new_plan, now)
+            && hold_time.is_none_or(|hold_time| time < hold_time)
+            && bug != Some(PlantedBug::IgnoresDifference)
+        {
+            let purpose = RecallPurpose::Schedule { command_id, hold_time: Some(time) };
+            self.register.recall = Some(Recall { id: recall.id + 10, purpose });
+        } else {
+            (self.register, self.calendar_index) = (register, self.calendar_index ^ 1);
+        }
+        Some(())
     }
 
     fn apply_partition_action(
@@ -110,14 +124,19 @@ impl World {
         Some(())
     }
 
-    fn create_successor(&self, action: usize, bug: Option<PlantedBug>) -> Option<Self> {
+    fn create_successor(
+        &self,
+        action: usize,
+        purpose: RecallPurpose,
+        bug: Option<PlantedBug>,
+    ) -> Option<Self> {
         let mut next = self.clone();
         match action {
             0..8 => next.apply_partition_action(action % 2, action / 2, bug)?,
             8 => {
                 next.time_index = Some(self.time_index + 1).filter(|&index| index < TIMES.len())?
             }
-            9 => next.start_recall(RecallPurpose::Command(1))?,
+            9 => next.start_recall(purpose)?,
             10 => next.commit_change(bug)?,
             _ => drop(next.register.recall.take()?),
         }
@@ -136,7 +155,7 @@ impl World {
 }
 
 /// Returns the number of reachable states, or `None` if one violates the invariant.
-fn explore_states(bug: Option<PlantedBug>) -> Option<usize> {
+fn explore_states(purpose: RecallPurpose, bug: Option<PlantedBug>) -> Option<usize> {
     let create_world = |calendar_index| {
         let mut venue = Venue::create(Some(CALENDARS[calendar_index]), 1, 1100);
         venue.run_until(1, 1800);
@@ -158,17 +177,26 @@ fn explore_states(bug: Option<PlantedBug>) -> Option<usize> {
     while let Some(mut world) = stack.pop() {
         world.check_dates().then_some(())?;
         if visited.insert(postcard::to_extend(&world, Vec::new()).unwrap()) {
-            stack.extend((0..12).filter_map(|action| world.create_successor(action, bug)));
+            stack.extend((0..12).filter_map(|action| world.create_successor(action, purpose, bug)));
         }
     }
     Some(visited.len())
 }
 
-#[test]
-fn binds_each_number_to_one_date_in_every_interleaving() {
-    let state_count = explore_states(None).expect("a number has two dates");
+fn assert_one_date(purpose: RecallPurpose) {
+    let state_count = explore_states(purpose, None).expect("a number has two dates");
     println!("{state_count} states");
     assert!(state_count > 1000, "only {state_count} states");
+}
+
+#[test]
+fn binds_each_number_to_one_date_in_every_interleaving() {
+    assert_one_date(SCHEDULE_RECALL);
+}
+
+#[test]
+fn binds_each_number_to_one_date_with_the_recall_of_version_4() {
+    assert_one_date(RecallPurpose::Command(1));
 }
 
 #[test]
@@ -176,6 +204,9 @@ fn finds_two_dates_for_a_number_if_any_rule_of_the_recall_is_omitted() {
     for bug in
         [PlantedBug::AcceptsOldAnswer, PlantedBug::AcceptsOneAnswer, PlantedBug::OpensDuringRecall]
     {
-        assert_eq!(explore_states(Some(bug)), None, "{bug:?}");
+        for purpose in [RecallPurpose::Command(1), SCHEDULE_RECALL] {
+            assert_eq!(explore_states(purpose, Some(bug)), None, "{purpose:?} with {bug:?}");
+        }
     }
+    assert_eq!(explore_states(SCHEDULE_RECALL, Some(PlantedBug::IgnoresDifference)), None);
 }

@@ -64,6 +64,9 @@ impl DayIssuer {
                         ledger.days.answer_recall(ledger.trading_day.get_state())
                     && register.recall == Some(recall)
                     && days.find_answer(partition.id.0, recall).is_none()
+                    // A new schedule would cancel a due transition, which others have made.
+                    && (!matches!(recall.purpose, RecallPurpose::Schedule { .. })
+                        || partition.has_applied_settings(ledger))
                 {
                     let key = format_answer_key(partition.id.0);
                     let version = days.get_stored_version(&key);
@@ -92,10 +95,10 @@ impl DayIssuer {
             // Between two attempts, the partitions follow the days that they have.
             let is_pausing = |(_, deadline)| (deadline..deadline + RECALL_TIMEOUT).contains(&now);
             (!self.recall_deadline.is_some_and(is_pausing)).then_some(())?;
-            let position = days.poll_recall(register, RecallPurpose::FirstDays).ok()?;
+            let position = days.poll_recall(register, RecallPurpose::FirstDays, &[]).ok()?;
             register.issue_first_days(&position, &*calendar, time);
         } else if let Some(purpose @ RecallPurpose::ExtraDay(number, action)) = purpose {
-            let position = days.poll_recall(register, purpose).ok()?;
+            let position = days.poll_recall(register, purpose, &[]).ok()?;
             register.insert_extra_day((number, action), &position, &*calendar, time);
         } else if !register.extend_plan(&*calendar, time) {
             return None;

@@ -6,6 +6,7 @@
 mod absent_nodes;
 mod issuer;
 mod recall;
+mod schedule;
 
 pub(crate) use issuer::DayIssuer;
 

@@ -447,6 +447,7 @@ fn applies_a_changed_default_grace_period_to_later_logins_without_a_restart() {
             previous,
             settings,
             schedule_start: None,
+            omitted_partitions: Vec::new(),
         };
         assert!(simulation.change_reference(0, change));
         simulation.run_for(SECOND)?;

@@ -253,7 +253,12 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         let expected = get_quantity_limit(simulation);
         simulation.start_fault(&create_kill(&voters[..1]));
         let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
-        let change = ReferenceChange::ReplaceSettings { previous, settings, schedule_start: None };
+        let change = ReferenceChange::ReplaceSettings {
+            previous,
+            settings,
+            schedule_start: None,
+            omitted_partitions: Vec::new(),
+        };
         assert!(simulation.change_reference(voters[1], change));
         simulation.run_for(3 * SECOND)?;
         assert_eq!(get_quantity_limit(simulation), Some(5));

@@ -82,9 +82,13 @@ fn ignores_edited_files_after_a_restart_and_on_a_successor_that_has_lost_its_dis
     });
 }
 
-fn apply_edited_settings(simulation: &mut Simulation, node: usize) -> Verdict {
-    let command =
-        SettingsCommand { id: simulation.now, node, settings: EDITED_SETTINGS, start: None };
+fn apply_edited_settings(
+    simulation: &mut Simulation,
+    node: usize,
+    omitted_partitions: &'static [u16],
+) -> Verdict {
+    let (id, settings) = (simulation.now, EDITED_SETTINGS);
+    let command = SettingsCommand { id, node, settings, start: None, omitted_partitions };
     assert_eq!(execute_command(simulation, command), Ok(()));
     simulation.run_for(SECOND)
 }
@@ -103,7 +107,7 @@ fn applies_the_changes_of_an_outage_before_any_transition_or_request() {
         let nodes = [voters[1], voters[2]].map(|voter| voter.get_index());
         let stop = create_stop(nodes, None);
         simulation.start_fault(&stop);
-        apply_edited_settings(simulation, voters[0].get_index())?;
+        apply_edited_settings(simulation, voters[0].get_index(), &[0, 1, 2, 3, 4, 5, 6, 7])?;
         simulation.run_for(6 * SECOND - simulation.now)?;
         simulation.end_fault(&stop);
         simulation.wait_until_healthy()?;
@@ -140,11 +144,14 @@ fn keeps_a_day_whose_end_was_postponed_twice_during_one_outage() {
             simulation.refresh_layout().placement.get_voters(lotus_transport::GroupId(0)).to_vec();
         let [node, stopped @ ..] = [0, 1, 2].map(|index| voters[index].get_index());
         simulation.start_fault(&create_stop(stopped, None));
-        apply_edited_settings(simulation, node)?;
+        apply_edited_settings(simulation, node, &[0, 1])?;
         simulation.run_for(7 * SECOND - simulation.now)?;
         let settings = crate::reference::RESCHEDULED_SETTINGS;
         assert_eq!(
-            execute_command(simulation, SettingsCommand { id: 2, node, settings, start: None }),
+            execute_command(
+                simulation,
+                SettingsCommand { id: 2, node, settings, start: None, omitted_partitions: &[0, 1] }
+            ),
             Ok(())
         );
         simulation.run_for(3 * SECOND)?;
@@ -166,7 +173,7 @@ fn publishes_indicative_prices_at_a_shortened_interval_at_once() {
         plan.edited_rules.market.imbalance_interval = Duration::from_millis(100);
     };
     let violations = find_violations(0, adjust_plan, |simulation, _| {
-        apply_edited_settings(simulation, 3)?;
+        apply_edited_settings(simulation, 3, &[])?;
         let phase = TradingPhase::ClosingAuction;
         simulation.submit_market_request(lotus_partition::MarketRequest::SetPhase { phase });
         simulation.run_for(SECOND)?;
@@ -196,7 +203,12 @@ fn confirms_changed_settings_only_once_their_rules_are_applied() {
         let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
         assert!(simulation.change_reference(
             3,
-            ReferenceChange::ReplaceSettings { previous, settings, schedule_start: None }
+            ReferenceChange::ReplaceSettings {
+                previous,
+                settings,
+                schedule_start: None,
+                omitted_partitions: Vec::new()
+            }
         ));
 
         let read_confirmed_value = |node: &lotus_node::Node| {
@@ -238,7 +250,7 @@ fn makes_no_transition_that_an_uncommitted_change_of_the_schedule_has_removed() 
             [1, 2].map(|index| Fault::SlowDisk { node: voters[index].get_index(), delay: SECOND });
         faults.iter().for_each(|fault| simulation.start_fault(fault));
 
-        apply_edited_settings(simulation, 3)?;
+        apply_edited_settings(simulation, 3, &[0])?;
         faults.iter().for_each(|fault| simulation.end_fault(fault));
         simulation.run_for(3 * SECOND)?;
 
@@ -252,7 +264,7 @@ fn makes_no_transition_that_an_uncommitted_change_of_the_schedule_has_removed() 
 fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover() {
     run_script(|simulation, roles| {
         assert_eq!(find_rejection(simulation, 1)?, None);
-        apply_edited_settings(simulation, 3)?;
+        apply_edited_settings(simulation, 3, &[])?;
         assert_eq!(find_rejection(simulation, 2)?, Some(RejectReason::QuantityLimit));
 
         let kill = create_stop([roles.leader], None);

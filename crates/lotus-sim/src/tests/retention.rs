@@ -24,7 +24,12 @@ pub(super) fn edit_settings(simulation: &mut Simulation, node: usize) -> Verdict
     let (previous, settings) = (String::new(), crate::reference::EDITED_SETTINGS.to_owned());
     assert!(simulation.change_reference(
         node,
-        lotus_access::ReferenceChange::ReplaceSettings { previous, settings, schedule_start: None }
+        lotus_access::ReferenceChange::ReplaceSettings {
+            previous,
+            settings,
+            schedule_start: None,
+            omitted_partitions: Vec::new()
+        }
     ));
     simulation.run_for(SECOND)
 }

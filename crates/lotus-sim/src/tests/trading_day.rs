@@ -5,6 +5,7 @@ mod early_close;
 pub(super) mod issued_days;
 mod limits;
 mod operator;
+mod other_hours;
 mod outages;
 mod restrictions;
 

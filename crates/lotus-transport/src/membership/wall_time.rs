@@ -35,9 +35,12 @@ impl MemberClocks {
         )
     }
 
-    fn find_majority_range(&self) -> Option<[u64; 2]> {
-        let majority_count = self.member_count / 2 + 1;
-        let indexes = [self.times.len().checked_sub(majority_count)?, majority_count - 1];
+    /// Half of the clocks already include a right one. They decide if `accepts_half` and no other
+    /// is known.
+    fn find_majority_range(&self, accepts_half: bool) -> Option<[u64; 2]> {
+        let is_half = accepts_half && 2 * self.times.len() == self.member_count;
+        let required_count = self.member_count / 2 + usize::from(!is_half);
+        let indexes = [self.times.len().checked_sub(required_count)?, required_count - 1];
         let [earliest_time, latest_time] = indexes.map(|index| self.get_time(index));
         // Relayed clocks that contradict all others are either right or outdated.
         Some([
@@ -73,10 +76,12 @@ impl Peers {
 
     /// Returns a time that most members' clocks have reached and one that most have not passed, each
     /// within one second. While the wrong clocks are a minority, the true time is between them. Both
-    /// equal the local time if that is within a second of most clocks. Returns `None` unless most
-    /// clocks are known.
+    /// equal the local time if that is within a second of most clocks. If only half of the clocks
+    /// are known, once the others have had time to connect, all of those count. With fewer it is `None`.
     pub fn find_majority_wall_times(&self) -> Option<[u64; 2]> {
-        self.read_member_clocks().find_majority_range()
+        let accepts_half =
+            self.get_time() >= self.state.view.borrow().start_time + CONNECTION_PERIOD;
+        self.read_member_clocks().find_majority_range(accepts_half)
     }
 
     /// Omits `nodes` from the members whose clocks count, while they are suspected.
@@ -174,9 +179,14 @@ mod tests {
                 let direct_range = (direct_times().min().unwrap(), direct_times().max().unwrap());
                 let (member_count, local_time) = (kinds.len(), get_time(&kinds[0]));
 
-                let actual = MemberClocks { times, member_count, local_time, direct_range }
-                    .find_majority_range();
+                // Wrong clocks that are half of all, and the only known ones, are no minority.
+                let accepts_half = right_count > 0;
+                let is_known = 2 * times.len() + usize::from(accepts_half) > member_count;
 
+                let actual = MemberClocks { times, member_count, local_time, direct_range }
+                    .find_majority_range(accepts_half);
+
+                assert_eq!(actual.is_some(), is_known, "{kinds:?}");
                 let [earliest_time, latest_time] = actual.unwrap_or([0, u64::MAX]);
                 assert!(earliest_time <= TRUE_TIME + MAX_CLOCK_OFFSET_NS, "{kinds:?}");
                 assert!(latest_time >= TRUE_TIME - MAX_CLOCK_OFFSET_NS, "{kinds:?}");

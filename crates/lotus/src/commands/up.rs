@@ -132,7 +132,7 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
         let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
         lotus_config::update_settings(config, &creation.apply_settings(config.settings.clone())?)?;
         drop(lock);
-        lotus_admin::wait_for_reference_version(config, version, START_TIMEOUT)?;
+        lotus_admin::wait_for_reference_version(config, version, &[], START_TIMEOUT)?;
     }
     Ok(())
 }

@@ -180,6 +180,21 @@ fn asks_for_the_start_of_a_first_schedule_and_inserts_a_second_day_on_its_date()
 }
 
 #[test]
+fn changes_the_hours_without_the_partitions_that_the_operator_names() {
+    let schedule = format_schedule(UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let venue =
+        Venue::start_with(&[SYMBOL], |settings| settings.set("schedule", &schedule).unwrap());
+    venue.wait_for_market("day 1: continuous\n");
+
+    venue.run_steps(&[
+        ("admin set schedule.close=19:00 --without-partitions 0,999", 2, "no such partition"),
+        ("admin set schedule.close=19:00 --without-partitions 0", 0, "perhaps in partitions [0]"),
+        ("admin set schedule.close=20:00", 0, "The change is in effect."),
+        ("order new buy AAPL 1 10", 0, "accepted"),
+    ]);
+}
+
+#[test]
 fn opens_on_schedule() {
     let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
     let schedule = format_schedule(now + 6);

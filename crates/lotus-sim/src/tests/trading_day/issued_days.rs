@@ -11,7 +11,7 @@ use lotus_days::{ScheduleStart, WaitCause};
 use lotus_node::PrepareError;
 use lotus_transport::GroupId;
 
-const PARTITIONS: [PartitionId; 2] = [PartitionId(0), PartitionId(1)];
+pub(super) const PARTITIONS: [PartitionId; 2] = [PartitionId(0), PartitionId(1)];
 
 /// The dates with the indexes 1 and 2 trade from 8 s to 10 s and from 20 s on. The other calendar
 /// has a holiday on the first of them.
@@ -24,8 +24,8 @@ fn schedule_three_days(plan: &mut Plan) {
     plan.other_calendar = Some(std::sync::Arc::new(ListedCalendar { holidays, ..calendar }));
 }
 
-fn create_command(node: usize) -> SettingsCommand {
-    SettingsCommand { id: 1, node, settings: RESCHEDULED_SETTINGS, start: None }
+pub(super) fn create_command(node: usize) -> SettingsCommand {
+    SettingsCommand { id: 1, node, settings: RESCHEDULED_SETTINGS, ..Default::default() }
 }
 
 /// Repeats `command` for up to a second, as `lotus admin set` does.
@@ -45,7 +45,7 @@ pub(crate) fn execute_command(
 }
 
 /// Returns a partition, a cut that leaves the control group's quorum on the other side, and a node there.
-fn create_cut(simulation: &Simulation) -> (PartitionId, Fault, usize) {
+pub(super) fn create_cut(simulation: &Simulation) -> (PartitionId, Fault, usize) {
     let partition = find_remote_partition(simulation);
     let nodes = list_voters(simulation, GroupId(partition.0));
     let others = list_other_nodes(simulation, &nodes);
@@ -88,11 +88,18 @@ fn refuses_to_insert_or_remove_a_date_while_a_partition_is_cut_off() {
     }
 }
 
-/// Starts the other calendar's recall at 7 s, and lets every partition answer it.
+/// Starts the other calendar's recall at 6 s, and lets every partition answer it.
 fn start_recall(simulation: &mut Simulation, node: usize) -> Verdict {
-    run_until(simulation, 7 * SECOND)?;
-    assert!(simulation.poll_settings_command(create_command(node)).is_err());
-    simulation.run_for(300 * MILLISECOND)
+    run_until(simulation, 6 * SECOND)?;
+    advance_to_hold(simulation, node)
+}
+
+/// Lets every partition answer both recalls of a command, which does not commit yet.
+fn advance_to_hold(simulation: &mut Simulation, node: usize) -> Verdict {
+    (0..2).try_for_each(|_| {
+        assert!(simulation.poll_settings_command(create_command(node)).is_err());
+        simulation.run_for(150 * MILLISECOND)
+    })
 }
 
 #[test]
@@ -120,7 +127,7 @@ fn opens_no_day_that_it_has_given_back_even_after_a_failover() {
 fn opens_the_original_day_once_the_recall_of_an_abandoned_command_is_aborted() {
     run_cluster((6, 2), schedule_three_days, |simulation| {
         run_until(simulation, 4 * SECOND)?;
-        assert!(simulation.poll_settings_command(create_command(0)).is_err());
+        advance_to_hold(simulation, 0)?;
 
         run_until(simulation, 8500 * MILLISECOND)?;
         assert_days(simulation, (2, 1, Closed));
@@ -131,13 +138,34 @@ fn opens_the_original_day_once_the_recall_of_an_abandoned_command_is_aborted() {
 }
 
 #[test]
+fn opens_the_days_before_a_change_although_it_is_cut_off_during_the_recall() {
+    let adjust_plan = |plan: &mut Plan| {
+        schedule_three_days(plan);
+        let days = crate::market::list_days(plan.market.calendar.as_deref().unwrap());
+        let holidays = vec![create_date(2)];
+        plan.other_calendar = Some(std::sync::Arc::new(ListedCalendar { days, holidays }));
+    };
+    run_cluster((6, 2), adjust_plan, |simulation| {
+        let (_, cut, node) = create_cut(simulation);
+        start_recall(simulation, node)?;
+
+        simulation.start_fault(&cut);
+
+        run_until(simulation, 8500 * MILLISECOND)?;
+        assert_days(simulation, (2, 1, Continuous));
+        simulation.end_fault(&cut);
+        run_until(simulation, 21 * SECOND)
+    });
+}
+
+/// The partition observes the same if the command has committed behind the cut.
+#[test]
 #[should_panic(expected = "the cut-off partition has not opened")]
 fn known_issue_recalled_day_waits_for_control_group() {
     run_cluster((6, 2), schedule_three_days, |simulation| {
         let (partition, cut, node) = create_cut(simulation);
         run_until(simulation, 4 * SECOND)?;
-        assert!(simulation.poll_settings_command(create_command(node)).is_err());
-        simulation.run_for(300 * MILLISECOND)?;
+        advance_to_hold(simulation, node)?;
 
         simulation.start_fault(&cut);
 

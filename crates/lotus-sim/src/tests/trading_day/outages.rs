@@ -397,9 +397,10 @@ fn ends_the_day_on_time_when_replicas_with_wrong_clocks_restart_in_turn() {
     }
 }
 
-/// Stops all six nodes, and restarts the partition's replicas with `offsets_seconds` in their clocks.
-/// The day ends at 20 s. `script` gets the fault of the other three nodes.
+/// Stops all nodes, and restarts the partition's replicas with `offsets_seconds` in their clocks.
+/// The day ends at 20 s. `script` gets the fault of the other nodes.
 fn restart_with_wrong_clocks(
+    node_count: u16,
     offsets_seconds: [i64; 3],
     script: impl Fn(&mut Simulation, &Fault) -> Verdict,
 ) {
@@ -408,7 +409,7 @@ fn restart_with_wrong_clocks(
         plan.market.calendar =
             Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
     };
-    run_cluster((6, 1), schedule_days, |simulation| {
+    run_cluster((node_count, 1), schedule_days, |simulation| {
         simulation.set_trading(false);
         let nodes = list_voters(simulation, GroupId(0));
         let kill = create_kill(&list_other_nodes(simulation, &nodes));
@@ -435,27 +436,56 @@ fn assert_day_number(simulation: &mut Simulation, time_seconds: u64, expected: u
 
 #[test]
 fn neither_ends_the_day_nor_trades_until_most_clocks_agree_after_a_restart() {
-    for signs in [[1, 1, 0], [-1, -1, 0], [0, 0, 1], [0, 0, -1], [0, 0, 0]] {
-        restart_with_wrong_clocks(signs.map(|sign| sign * 86_400), |simulation, kill| {
-            assert_day_number(simulation, 8, 1)?;
-            assert!(
-                !is_trading(simulation, PARTITION),
-                "it trades although the day may have ended"
-            );
+    let cases = [[1, 1, 0], [-1, -1, 0], [0, 0, 1], [0, 0, -1], [0, 0, 0]].map(|signs| (7, signs));
+    for (node_count, signs) in cases.into_iter().chain([(6, [1, 1, 0]), (6, [0, 0, 1])]) {
+        restart_with_wrong_clocks(
+            node_count,
+            signs.map(|sign| sign * 86_400),
+            |simulation, kill| {
+                assert_day_number(simulation, 8, 1)?;
+                assert!(
+                    !is_trading(simulation, PARTITION),
+                    "it trades although the day may have ended"
+                );
 
+                simulation.end_fault(kill);
+
+                assert_day_number(simulation, 12, 1)?;
+                assert!(is_trading(simulation, PARTITION));
+                assert_day_number(simulation, 18, 1)?;
+                assert_day_number(simulation, 22, 2)
+            },
+        );
+    }
+}
+
+#[test]
+fn follows_the_schedule_by_the_equal_clocks_of_half_of_the_nodes() {
+    restart_with_wrong_clocks(6, [0, 0, 0], |simulation, kill| {
+        assert_day_number(simulation, 8, 1)?;
+        assert!(is_trading(simulation, PARTITION), "it does not trade");
+        assert_day_number(simulation, 19, 1)?;
+        assert_day_number(simulation, 21, 2)?;
+        simulation.end_fault(kill);
+        Ok(())
+    });
+}
+
+#[test]
+fn stops_trading_at_the_end_that_one_clock_of_half_of_the_nodes_shows() {
+    for offsets_seconds in [[-86_400, -86_400, 0], [0, 0, -86_400]] {
+        restart_with_wrong_clocks(6, offsets_seconds, |simulation, kill| {
+            assert_day_number(simulation, 22, 1)?;
+            assert!(!is_trading(simulation, PARTITION), "it trades after the end");
             simulation.end_fault(kill);
-
-            assert_day_number(simulation, 12, 1)?;
-            assert!(is_trading(simulation, PARTITION));
-            assert_day_number(simulation, 18, 1)?;
-            assert_day_number(simulation, 22, 2)
+            assert_day_number(simulation, 24, 2)
         });
     }
 }
 
 #[test]
 fn reports_a_halt_and_its_cause_while_the_clocks_do_not_show_the_phase() {
-    restart_with_wrong_clocks([0, 0, 0], |simulation, kill| {
+    restart_with_wrong_clocks(7, [0, 0, 0], |simulation, kill| {
         run_until(simulation, 22 * SECOND)?;
 
         let status = simulation.get_market_status(PARTITION).unwrap();
@@ -482,6 +512,7 @@ fn accepts_cancels_but_no_orders_while_the_clocks_do_not_show_the_phase() {
         let kill = create_kill(&list_other_nodes(simulation, &nodes));
         simulation.start_fault(&kill);
         run_fault(simulation, &create_kill(&nodes), 100 * MILLISECOND)?;
+        simulation.start_fault(&Fault::StepClock { node: nodes[2], offset: 60 * SECOND as i64 });
         run_until(simulation, 8 * SECOND)?;
         assert!(simulation.find_leader(PARTITION).is_some());
         assert!(!is_trading(simulation, PARTITION));
@@ -510,7 +541,7 @@ fn accepts_cancels_but_no_orders_while_the_clocks_do_not_show_the_phase() {
 
 #[test]
 fn trades_in_an_operators_phase_without_a_majority_of_clocks() {
-    restart_with_wrong_clocks([-86_400, -86_400, 0], |simulation, kill| {
+    restart_with_wrong_clocks(7, [-86_400, -86_400, 0], |simulation, kill| {
         run_until(simulation, 8 * SECOND)?;
 
         repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })?;

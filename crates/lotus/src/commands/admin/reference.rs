@@ -442,13 +442,24 @@ fn may_withdraw_access(change: &ReferenceChange) -> bool {
 }
 
 /// Waits until the committed `version`, which has `changes`, is in effect, and prints that.
-pub(super) fn report_change(
+fn report_change(
+    target: &Target,
+    config: &ClusterConfig,
+    commit: (u64, &[ReferenceChange]),
+    notice: Option<String>,
+) -> Result<()> {
+    report_partial_change(target, config, commit, notice, &[])
+}
+
+/// Like [`report_change`], but does not wait for `omitted_partitions`.
+pub(super) fn report_partial_change(
     target: &Target,
     config: &ClusterConfig,
     (version, changes): (u64, &[ReferenceChange]),
     notice: Option<String>,
+    omitted_partitions: &[u16],
 ) -> Result<()> {
-    let nodes = wait_for_reference_version(config, version, target.timeout)?;
+    let nodes = wait_for_reference_version(config, version, omitted_partitions, target.timeout)?;
     // A partition can have had no leader during the check before the commit.
     check_login_firms(config, changes, target.timeout)
         .context("the change is committed, but a login may be refused")?;
@@ -461,7 +472,14 @@ pub(super) fn report_change(
              their peers"
         );
     }
-    let lines = Vec::from_iter(notice.as_deref().into_iter().chain(["The change is in effect."]));
+    let result = match omitted_partitions {
+        [] => "The change is in effect.".to_owned(),
+        ids => format!(
+            "The change is in effect, except perhaps in partitions {ids:?}. They apply it once they \
+             reach the control group."
+        ),
+    };
+    let lines = Vec::from_iter(notice.iter().cloned().chain([result]));
     print_result(lines.join("\n"), json!({ "unanswered_nodes": nodes, "notice": notice }))
 }
 

@@ -2,7 +2,7 @@
 //! files of a cluster directory with the venue.
 
 use super::Target;
-use super::reference::{report_change, warn_of_stale_files};
+use super::reference::{report_partial_change, warn_of_stale_files};
 use super::schedule::{ScheduleArguments, describe_schedule_start};
 use crate::commands::UsageError;
 use crate::output::{open_text_output, print_result};
@@ -86,7 +86,7 @@ fn change_settings(
     let has_read_stalled = read_start.elapsed() >= READ_STALL_DURATION;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let (mut change, settings) = prepare_settings_change(&config, overrides)?;
-    let has_new_schedule = schedule.apply_start(&mut change, &config.settings)?;
+    let has_new_schedule = schedule.apply_choices(&mut change, &config)?;
     if let ReferenceChange::ReplaceSettings { previous, .. } = &change {
         let current_settings = settings.with_venue_settings(previous)?;
         for SettingOverride { key, .. } in overrides {
@@ -126,7 +126,7 @@ fn change_settings(
     warn_of_stale_files(update_cluster_file(&config, &file_settings));
     drop(lock);
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
-    report_change(target, &config, (version, &[]), notice)
+    report_partial_change(target, &config, (version, &[]), notice, &schedule.omitted_partitions)
 }
 
 /// Lets full disks store the entries that free them.
@@ -183,8 +183,8 @@ fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments)
     let mut changes = changes.map_err(|cause| anyhow!("nothing was changed: {cause}"))?;
     changes.sort_by_cached_key(|change| change.get_key().get_commit_order());
     changes.dedup_by_key(|change| change.get_key());
-    let has_new_schedule = (changes.last_mut())
-        .map_or(Ok(false), |change| schedule.apply_start(change, &config.settings))?;
+    let has_new_schedule =
+        (changes.last_mut()).map_or(Ok(false), |change| schedule.apply_choices(change, &config))?;
     // Generated secrets are stored before the venue learns their hashes.
     let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
     if lacks_secrets {
@@ -204,9 +204,20 @@ fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments)
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
-    lotus_admin::wait_for_reference_version(&config, version, target.timeout)?;
+    lotus_admin::wait_for_reference_version(
+        &config,
+        version,
+        &schedule.omitted_partitions,
+        target.timeout,
+    )?;
     wait_for_revocations()?;
-    report_change(target, &config, (version, &changes), notice)
+    report_partial_change(
+        target,
+        &config,
+        (version, &changes),
+        notice,
+        &schedule.omitted_partitions,
+    )
 }
 
 fn write_files(target: &Target) -> Result<()> {

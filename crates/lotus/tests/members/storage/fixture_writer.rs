@@ -179,7 +179,7 @@ pub fn write_fixture(path: &Path) {
     let sessions = [0, 1, 2, 70].map(SessionId);
     let changes = sessions.map(|session| lotus_access::ReferenceChange::SetSecret(session, hashes));
     let (version, _) = lotus_admin::commit_reference_changes(config, &changes, TIMEOUT).unwrap();
-    lotus_admin::wait_for_reference_version(config, version, TIMEOUT).unwrap();
+    lotus_admin::wait_for_reference_version(config, version, &[], TIMEOUT).unwrap();
     venue.run_operator_command(&format!("backup --to {}/backup", directory.display()), 0);
     lotus_testing::wait_until(|| {
         config.nodes.iter().all(|node| node.data_directory.join("committed-positions").exists())

@@ -83,6 +83,7 @@ fn find_next_change(
             previous,
             settings,
             schedule_start: None,
+            omitted_partitions: Vec::new(),
         }],
     };
     Some(Change::WriteRecords(node.prepare_reference_changes(&request)?.ok()?.writes))
