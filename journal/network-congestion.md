@@ -25,7 +25,7 @@ Each further rule closed a case that the simulator or three real nodes showed:
 | The load creeps up by 10% in each half second | Six nodes accepted 300 to 2,900 of 12,000 orders/s | A queue that builds gradually is load. A fault's delay is a step |
 | The load doubles from 92% of the capacity, so no rate can rise by a quarter | One hand-over, after which 78% of the earlier load was served | A congested neighbor explains the symptoms |
 | One leader is saturated from 90% of its capacity | Its sessions moved | Under heavy traffic the leaderships leave first, as an experiment. The sessions follow only if the symptoms stay |
-| A fault begins together with a rise | It was never detected | After 2 s in which one node alone is impaired, the same experiment starts |
+| A fault begins together with a rise | It was never detected | After 0.5 s in which one node alone is impaired, the same experiment starts. It was [2 s at first](bugs/slow_leader_stays_two_seconds_under_bursty_load.md) |
 | On a busy host the node's own stalls interrupt the evidence of a delay | One of two real delays counted as a gradual queue, for good | Only a short round trip ends a run of slow ticks |
 | The logins of 15,000 sessions precede a limit on the links | One node took a rate far below its earlier peak for lost bandwidth, and moved 192 sessions | A rate above that of just before is no loss of bandwidth |
 | The simulator's faults begin 100 ms after its flow of 650 kB/s | They counted as load | Traffic below 1 MiB/s explains nothing. 512 KiB/s was too low |
@@ -76,7 +76,7 @@ The Python library is unchanged.
 ## Costs
 
 - Under heavy traffic, sessions leave a faulty node 75 ms later at the default deadline. Leaderships leave as soon as before.
-- A delay or loss that begins within half a second of a rise in heavy traffic, or during a congestion, is acted on after 2 s. Pauses, cuts and kills are not affected.
+- A delay or loss that begins within half a second of a rise in heavy traffic, or during a congestion, is acted on after 0.5 s. Pauses, cuts and kills are not affected.
 - If a path loses many connections of one process to a gateway but not all, most of them are left after 1.6 s instead of 0.2.
 - A load that creeps above one leader's bandwidth can still cause one hand-over.
 

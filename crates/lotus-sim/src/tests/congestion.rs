@@ -202,7 +202,7 @@ fn leaves_a_node_whose_links_become_slow_under_heavy_traffic() {
 #[test]
 fn leaves_a_node_whose_links_become_slow_while_the_traffic_rises() {
     run_limited((3, 1, 5), |simulation, load| {
-        check_fault(simulation, load, delay_links, [2200 * MILLISECOND, 2400 * MILLISECOND])
+        check_fault(simulation, load, delay_links, [600 * MILLISECOND, 750 * MILLISECOND])
     });
 }
 

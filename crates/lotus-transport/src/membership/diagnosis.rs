@@ -7,7 +7,7 @@
 //! fault starts at once, at the traffic of before.
 //!
 //! Heavy traffic leaves a doubt, and so does a congestion that lasts at one node alone. The node then
-//! gives up only its leaderships, which is cheap. Its sessions follow if less traffic does not help.
+//! gives up only its leaderships, which is cheap. Its sessions follow if that does not help.
 
 use super::traffic::TrafficHistory;
 use crate::DetectorOptions;
@@ -18,8 +18,9 @@ use std::time::Duration;
 const HOLD_TICK_COUNT: u32 = 8;
 /// A congestion counts for this long after its last symptom, so that its queues can drain.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
-/// One that impairs this node alone for this long, without a break, is probably a fault.
-const MAX_ISOLATED_CONGESTION: Duration = Duration::from_secs(2);
+/// One that impairs this node alone for this long, without a break, is probably a fault: the credits
+/// would have shortened a queue by then. The hand-over and the probation must end within a second.
+const MAX_ISOLATED_CONGESTION: Duration = Duration::from_millis(500);
 /// The neighbors explain an impairment after this many ticks.
 const SHARED_TICK_COUNT: u32 = 4;
 /// A queue is gradual if this many of the 16 ticks before the slow ones had a short one.
@@ -63,9 +64,8 @@ pub(super) struct Diagnoser {
     isolated_count: u32,
     shared_count: u32,
     hold_count: u32,
-    /// The ticks of `isolated_count` since a fault became probable, and the traffic at that time.
+    /// The ticks of `isolated_count` since a fault became probable.
     probation_count: u32,
-    probation_rate: u64,
     congestion_end_time: Time,
 }
 
@@ -79,7 +79,6 @@ impl Diagnoser {
             slow_count: 0,
             isolated_count: 0,
             probation_count: 0,
-            probation_rate: 0,
             shared_count: 0,
             hold_count: 0,
             congestion_end_time: Time::ZERO,
@@ -132,7 +131,7 @@ impl Diagnoser {
         match self.diagnosis {
             _ if self.hold_count == 0 => Diagnosis::Healthy,
             Diagnosis::Healthy | Diagnosis::Congestion if self.traffic.is_heavy() => {
-                (self.probation_count, self.probation_rate) = (0, self.traffic.compute_peak_rate());
+                self.probation_count = 0;
                 Diagnosis::ProbableFault
             }
             Diagnosis::ProbableFault if !self.has_failed_probation() => Diagnosis::ProbableFault,
@@ -140,13 +139,11 @@ impl Diagnoser {
         }
     }
 
-    /// Returns whether the links have stayed impaired at a traffic that cannot saturate them.
+    /// Returns whether the links have stayed impaired after the hand-over.
     fn has_failed_probation(&self) -> bool {
         let DetectorOptions { heartbeat_interval, order_deadline, .. } = self.options;
         let tick_count = self.probation_count.saturating_sub(PROBATION_TICK_COUNT);
         heartbeat_interval * tick_count > order_deadline * PROBATION_DEADLINE_COUNT
-            && (!self.traffic.has_risen(Duration::MAX)
-                || self.traffic.has_fallen(self.probation_rate))
     }
 
     fn is_explained_by_load(&self, has_marginal_neighbor: bool) -> bool {
@@ -200,6 +197,15 @@ mod tests {
             diagnose_ticks(&[&slow_ticks[..], &last_ticks].concat()),
             Diagnosis::ProbableFault
         );
+    }
+
+    #[test]
+    fn confirms_a_fault_within_a_second_although_the_risen_traffic_never_falls() {
+        let tick_count = 750 / DetectorOptions::default().heartbeat_interval.as_millis();
+        let slow_ticks = vec![(Some(8000), true, 3 * HEAVY_LENGTH); tick_count as usize];
+
+        assert_eq!(diagnose_ticks(&slow_ticks), Diagnosis::ConfirmedFault);
+        assert_eq!(diagnose_ticks(&slow_ticks.repeat(10)), Diagnosis::ConfirmedFault);
     }
 
     #[test]

@@ -8,9 +8,8 @@ use std::time::Duration;
 /// needs that long to matter.
 const MIN_WINDOW: Duration = Duration::from_millis(120);
 const WINDOW_DEADLINE_COUNT: u32 = 4;
-/// A rate has risen or fallen if it differs from the earlier one by these fractions of it.
+/// A rate has risen if it exceeds the earlier one by this fraction of it.
 const RISE_DIVISOR: u64 = 4;
-const FALL_DIVISOR: u64 = 8;
 /// A lower rate saturates no working link.
 const MIN_SATURATING_RATE: u64 = 1 << 20;
 
@@ -61,19 +60,9 @@ impl TrafficHistory {
     /// Returns whether the traffic could saturate working links. Those that carry far less than they
     /// once did, and no more than just before, have lost their bandwidth.
     pub fn is_heavy(&self) -> bool {
-        let rate: u64 = self.compute_rates(self.window, Duration::ZERO).iter().sum();
-        self.compute_peak_rate() > MIN_SATURATING_RATE
-            && rate > (self.proven_rate / 2).min(self.base_rates.iter().sum())
-    }
-
-    /// Returns the rate of the busier direction in the last window.
-    pub fn compute_peak_rate(&self) -> u64 {
-        self.compute_rates(self.window, Duration::ZERO).into_iter().fold(0, u64::max)
-    }
-
-    /// Returns whether that has fallen since it was `peak_rate`.
-    pub fn has_fallen(&self, peak_rate: u64) -> bool {
-        self.compute_peak_rate() < peak_rate - peak_rate / FALL_DIVISOR
+        let rates = self.compute_rates(self.window, Duration::ZERO);
+        rates.iter().any(|&rate| rate > MIN_SATURATING_RATE)
+            && rates.iter().sum::<u64>() > (self.proven_rate / 2).min(self.base_rates.iter().sum())
     }
 
     /// Returns whether a rate has risen, in the last window or in the last `duration`.
