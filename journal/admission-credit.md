@@ -182,6 +182,25 @@ On an idle host, in runs of 3 s, `sharded-overload` had 43, 44 and 52% on time, 
 below the deadline, and 9 to 17% otherwise, or 30% with steal time. Its time goes to sockets, which a refusal does not save, so the target fell to 50% for little gain. The share of refusals now rises by at most 2 points in a round, and that target
 takes 25 rounds. This last change is timed only in the simulator, and the earlier code was not run on that host.
 
+## Is the credit the cause of the hot instrument's refusals?
+
+Three runs of one hot instrument at 1.2 million/s had refused 1 to 7%, against under 0.5% for 0.4.0. One binary got a switch for each change of the last section. The table has the percent refused in six shuffled
+rounds of 4 s on a 32-core host, and the percent on time in the simulator, for two seeds. There the hot leader's speed changes every 20 ms, by up to 2.5 times, or every node is paused for a quarter of the time.
+
+| Variant | Real, up to 0.5% of steal time | Real, more steal time | Simulated: hot | Simulated: pauses |
+|---|---|---|---|---|
+| All changes | 0.1, 2.8, 9.1 | 8.1, 8.3, 9.8 | 57, 65 | 76, 76 |
+| No credit for the whole gateway | 0.0, 0.2, 3.6, 3.9, 4.8 | 5.7 | 57, 65 | 76, 76 |
+| No early start of a limit | 0.3, 0.8, 5.6 | 11, 17, 19 | 50, 62 | 76, 77 |
+| Expired orders count as before, and a limit always grows | 0.7, 4.6, 8.0, 9.1, 12.6 | 10 | 55, 65 | 76, 76 |
+| None of the changes | 0.4, 0.8, 0.9, 2.7 | 10, 12 | 45, 59 | 76, 77 |
+| No credit at all | | | 27, 55 | 76, 76 |
+| 0.4.0 | 0.2, 0.6, 1.3 | 28, 45, 64, at 7 to 14% of steal time | | |
+
+**Wrong guess:** that the gateway's credit causes it. The refusals remain without it, and it changes nothing in the simulator. That load is at the limit of the leader's thread, and the host's speed decides most:
+every run of this build with a median of 3 ms or more refused at least 8%, whatever the variant. Without steal time the earlier rules refused less, in too few runs to separate them from that variation, and in the simulator
+they have fewer requests on time. So the changes stay. 0.4.0 also refuses half of the load on a noisy host.
+
 ## What remains
 
 - The first 30 to 40 ms of an overload are late. The orders that were admitted meanwhile are canceled at the offered rate, which alone can exceed the capacity.

@@ -102,7 +102,7 @@ The opens' counters cover only 0.5 s, so their core counts can exceed the number
 
 ### Regressions
 
-None was isolated. The gateway's credit is the suspect, because it is the one new limiter, and it measurably lowered the rate of [nodes that share a CPU](bugs/overload_collapses_throughput.md).
+The gateway's credit was the suspect, because it is the one new limiter, and it measurably lowered the rate of [nodes that share a CPU](bugs/overload_collapses_throughput.md). [A later experiment](admission-credit.md#is-the-credit-the-cause-of-the-hot-instruments-refusals) did not confirm that for the others.
 
 - One hot instrument at 1.2 million/s refused 1.0, 2.7 and 6.9%, against 0.5, 0.2 and 0.1% for 0.4.0.
 - At 5 million/s the cancels' p99 was 9 to 11 ms, against 8.
