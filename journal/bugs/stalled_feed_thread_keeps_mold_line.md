@@ -1,7 +1,10 @@
-# Open: `stalled_feed_thread_keeps_mold_line`
+# A stalled feed thread kept its MoldUDP64 line
 
-- **Found by:** the independent test of the feed area.
-- **Symptom:** While the feed thread of a line's sender is stalled, no replica takes over its MoldUDP64 line.
-- **Cause:** crates/lotus-feed/src/link.rs, `FeedPublisher::send_report`: the scheduler calls `set_published_groups` from the replica's state alone, and never checks that the feed thread takes its reports. An overflow of the queue does not end the claim either, because `update_publication` appends a new `Reset` before each report.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/feed/stalled_feed_thread_keeps_mold_line.py`, which is expected to fail.
+Status: fixed
+
+- **Found by** the independent test of the feed area.
+- **Symptom.** While the feed thread of a line's sender was stalled, no replica took over the line.
+- **Cause.** The scheduler renewed the node's claim from the replica's state alone, although the feed thread sends the packets.
+- **Fix.** It renews the claim only when the feed thread has emptied the queue of reports, which that does every 20 ms. The claim then ends after the same 500 ms as for a stale replica.
+- **Also fixed.** With five replicas, both lines went to one node if their two senders had failed, or one and the preferred leader. A substitute now takes only one line while another is able.
+- **Tests.** `takes_over_the_lines_of_replicas_whose_feed_threads_are_stalled` in `crates/lotus-sim/src/tests/market_data.rs`, and `keeps_the_lines_on_different_nodes_while_two_are_unsuspected` in `lotus-feed`.

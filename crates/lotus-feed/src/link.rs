@@ -34,7 +34,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_micros(500);
 const CONTROL_CAPACITY: usize = 64;
 /// The queue of items holds this many times `ring_capacity`.
 const QUEUE_CAPACITY_FACTOR: usize = 2;
-/// Another replica takes over the MoldUDP64 lines of one that has not been current for this long.
+/// Another replica takes over the MoldUDP64 lines of one that has not been current, or whose feed
+/// thread has not run, for this long.
 const LINE_TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 
 /// The addresses and settings of a node's feed thread.
@@ -236,7 +237,9 @@ impl FeedPublisher {
         let leaders = groups.map(|group| Some(peers.get_leader(group)?.0)).collect();
         let (time, logins) = (self.system.get_time(), self.logins.get_current_table());
         if let Some(deadlines) = &mut queues.line_deadlines {
-            for replica in replicas.iter().filter(|replica| replica.is_current) {
+            // The feed thread sends the lines, and takes all reports whenever it checks them.
+            let is_feed_running = queues.reports.slots() == CONTROL_CAPACITY;
+            for replica in replicas.iter().filter(|replica| replica.is_current && is_feed_running) {
                 deadlines.insert(replica.partition, time + LINE_TAKEOVER_DELAY);
             }
             deadlines.retain(|_, deadline| time < *deadline);

@@ -33,9 +33,10 @@ pub(crate) fn select_senders(
     voters: &[NodeId],
     is_unable: impl Fn(NodeId) -> bool,
 ) -> [Option<NodeId>; 2] {
-    [1, 2].map(|index| {
-        voters.get(index).into_iter().chain(voters).copied().find(|&node| !is_unable(node))
-    })
+    let able_voters = || voters.iter().copied().filter(|&node| !is_unable(node));
+    let preferred = [1, 2].map(|index| voters.get(index).copied().filter(|&node| !is_unable(node)));
+    let mut substitutes = able_voters().filter(|&node| !preferred.contains(&Some(node)));
+    preferred.map(|sender| sender.or_else(|| substitutes.next()).or_else(|| able_voters().next()))
 }
 
 /// Builds the packet that starts at the position of `cursor`, and ends before `end_position`.
@@ -195,6 +196,9 @@ mod tests {
         assert_eq!(select(&[7, 8, 9], &[8]), [7, 9]);
         assert_eq!(select(&[7, 8, 9], &[9]), [8, 7]);
         assert_eq!(select(&[7, 8], &[]), [8, 7]);
+        assert_eq!(select(&[5, 6, 7, 8, 9], &[6, 7]), [5, 8]);
+        assert_eq!(select(&[5, 6, 7, 8, 9], &[5, 6]), [8, 7]);
+        assert_eq!(select(&[7, 8, 9], &[7, 8]), [9, 9]);
         assert_eq!(select(&[7], &[]), [7, 7]);
     }
 }

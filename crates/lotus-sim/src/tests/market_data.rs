@@ -1,6 +1,8 @@
 //! MoldUDP64 and SoupBinTCP under faults, and the check of their streams.
 
-use super::scenarios::{PARTITION, ROUND_TRIP, Roles, create_kill, create_order, find_violations};
+use super::scenarios::{
+    PARTITION, ROUND_TRIP, Roles, create_kill, create_order, find_violations, send_action,
+};
 use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::market_data::{MarketDataPlan, check_streams};
@@ -45,6 +47,28 @@ fn needs_no_rerequest_while_any_one_replica_is_paused() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn takes_over_the_lines_of_replicas_whose_feed_threads_are_stalled() {
+    run_with_loss(0, |simulation, Roles { successor, third, .. }| {
+        let count_events = |simulation: &Simulation| {
+            simulation.receivers.as_ref().unwrap().list_records(PARTITION)[0].events.len()
+        };
+        simulation.run_for(SECOND)?;
+        let resume_time = simulation.now + 3 * SECOND;
+        for node in [successor, third] {
+            simulation.nodes[node].stall_feed(resume_time);
+        }
+        simulation.run_for(SECOND)?;
+        let initial_count = count_events(simulation);
+
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+
+        simulation.run_for(ROUND_TRIP)?;
+        assert!(count_events(simulation) > initial_count, "no line has carried the order");
+        simulation.run_for(2 * SECOND)
+    });
 }
 
 #[test]
