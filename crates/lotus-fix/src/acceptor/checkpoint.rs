@@ -65,7 +65,7 @@ pub(super) struct Checkpoint {
     /// Covers every request with a report within the confirmed `report_numbers`, and every dropped copy.
     pub omitted_requests: RequestBounds,
     pub skipped_reports: SkippedReports,
-    /// The last two forks with a generation id that the session has passed, oldest first. If the
+    /// The forks with a generation id that the session has passed, oldest first. If the
     /// latest generation is lost, they say where its history leaves the surviving one.
     pub forks: BTreeMap<PartitionId, Vec<Fork>>,
     /// Whether the session may have sent a replace. Only that connection knows what its `ClOrdID` stands for.

@@ -162,7 +162,7 @@ impl Acceptor {
         report_log.prefetch_end();
     }
 
-    /// Returns the last forks that the session has passed, for each partition that has any.
+    /// Returns the forks that the session has passed, for each partition that has any.
     pub fn get_forks(&self) -> &BTreeMap<PartitionId, Vec<Fork>> {
         &self.application.checkpoint.forks
     }

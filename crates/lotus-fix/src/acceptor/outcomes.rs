@@ -158,7 +158,7 @@ impl Application {
         }
         let forks = self.checkpoint.forks.entry(partition).or_default();
         if forks.last().is_none_or(|last| last.generation < fork.generation) {
-            *forks = forks.pop().into_iter().chain([fork]).collect();
+            forks.push(fork);
         }
     }
 

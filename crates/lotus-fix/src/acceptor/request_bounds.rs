@@ -9,6 +9,9 @@ use std::ops::RangeInclusive;
 
 /// The most by which an accepted `SendingTime` is ahead of any gateway's clock.
 pub(super) const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
+/// No `SendingTime` before the year 2255 gives such an id. Before format 4, a native program of the
+/// session could raise the ids to it, and as a bound it would withhold every later refusal.
+const MIN_RAISED_REQUEST_ID: u64 = 1 << 53;
 
 /// Returns `time` in the unit of bounds and of request ids, which is Unix microseconds.
 pub(super) fn convert_to_microseconds(time: Timestamp) -> u64 {
@@ -22,8 +25,11 @@ pub(super) fn get_max_sending_time(wall_time: Timestamp) -> u64 {
 
 /// Returns the highest `SendingTime` of the request whose report has arrived by `wall_time`.
 pub(super) fn get_request_time(request_id: RequestId, wall_time: Timestamp) -> u64 {
-    // Before format 4, a native program of the session could raise the ids to any value.
-    request_id.0.min(get_max_sending_time(wall_time))
+    if request_id.0 < MIN_RAISED_REQUEST_ID {
+        request_id.0
+    } else {
+        get_max_sending_time(wall_time)
+    }
 }
 
 /// Upper bounds on the `MsgSeqNum` and the `SendingTime` of a set of requests.

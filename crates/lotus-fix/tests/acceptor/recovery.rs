@@ -726,3 +726,56 @@ fn continues_after_the_resend_of_an_order_whose_original_time_was_wrong() {
     gateway.expect_messages(&["35=3|45=4|373=10"]);
     gateway.enter_order(6, "later", 2);
 }
+
+/// Executes an order by a clock that is 10 minutes ahead, and resends it under a higher number after a
+/// reset. `replay` gives the next connection the report of that order.
+pub fn resend_order_of_faster_clock(
+    replay: fn(&mut Gateway, &lotus_fix::LabeledRequest),
+) -> Gateway {
+    let (mut gateway, offset) = (Gateway::start(), 600_000 * MILLISECOND);
+    let time = "20270115-08:10:00.000";
+    gateway.context.output.wall_time.0 += offset;
+    gateway.send(&format!("{}|52={time}", create_order(2, "a")));
+    let request = gateway.take_requests()[0];
+    // The clocks of the next gateway and of its engine are 10 minutes behind.
+    gateway.context.output.wall_time.0 -= offset;
+    gateway.log_on("34=1|141=Y");
+    replay(&mut gateway, &request);
+    gateway.complete_replay(1);
+    gateway.confirm_position(2);
+    gateway.send("35=0|34=3");
+    gateway.context.output.wall_time.0 += offset;
+
+    gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(4, "a")));
+    gateway
+}
+
+#[test]
+fn refuses_no_copy_of_an_order_that_a_gateway_with_a_faster_clock_has_executed() {
+    let mut gateway = resend_order_of_faster_clock(|gateway, order| gateway.accept_order(order, 1));
+
+    gateway.expect_messages(&["379=a|380=0"]);
+}
+
+#[test]
+fn continues_in_the_last_surviving_generation_however_many_are_lost() {
+    use lotus_types::{Fork, GenerationId, GenerationList};
+    let (mut gateway, partition) = (Gateway::start(), PartitionId(0));
+    gateway.run(|acceptor, context| {
+        for index in 1..=100 {
+            let (generation, generation_id) = (1000 * index, GenerationId(index));
+            let fork = Fork { last_number: generation - 990, generation, generation_id };
+            acceptor.handle_fork(context, partition, fork);
+        }
+        Ok(())
+    });
+    gateway.send("35=0|34=2");
+    gateway.confirm_position(3);
+    gateway.log_on("34=4");
+    // Only the first of those generations survives, and another follows it.
+    let generations = GenerationList(vec![(1000, GenerationId(1)), (200_000, GenerationId(200))]);
+
+    let actual = generations.find_common_number(&gateway.acceptor.unwrap().get_forks()[&partition]);
+
+    assert_eq!(actual, Some(1010), "the session continues too early");
+}
