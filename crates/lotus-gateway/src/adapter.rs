@@ -39,7 +39,7 @@ pub(super) struct Adapter {
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
     pub idle_timer: Option<lotus_access::IdleTimer>,
-    /// The last forks before the stored positions, until each partition has attached.
+    /// The forks before the stored positions, until each partition has attached.
     pub forks: BTreeMap<PartitionId, Vec<Fork>>,
 }
 
@@ -164,6 +164,19 @@ impl Member {
             aliases.record_replace(&request);
             aliases.set_native_id(&request, native_id);
             aliases.handle_outcome(&request);
+        }
+    }
+
+    /// Takes over the aliases of `previous`, the same connection's login before a reset of its
+    /// numbers, which has had every outcome.
+    pub fn inherit_aliases(&mut self, previous: &mut Self) {
+        if !previous.aliases.as_ref().is_some_and(|aliases| aliases.can_outlive_login()) {
+            return;
+        }
+        // The links are ordered by request id.
+        (self.aliases, self.last_request_id) = (previous.aliases.take(), previous.last_request_id);
+        for (attachment, previous) in self.attachments.iter_mut().zip(&previous.attachments) {
+            attachment.cursor.observed_number = previous.cursor.observed_number;
         }
     }
 

@@ -320,8 +320,11 @@ impl Member {
                 attachment.cursor.delivered = attached.initial_report_number;
             }
             attachment.cursor.initial_number = Some(attached.initial_report_number);
-            attachment.cursor.observed_number =
-                attached.initial_report_number.max(attachment.cursor.delivered);
+            // Inherited aliases need the reports since their last one, which the replay brings.
+            if attachment.cursor.observed_number == 0 {
+                attachment.cursor.observed_number =
+                    attached.initial_report_number.max(attachment.cursor.delivered);
+            }
             self.announce_lease();
         }
         self.announce_replay_complete(partition);
@@ -344,6 +347,12 @@ impl Member {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             cursor.delivered = last_report_number;
+            if cursor.observed_number < last_report_number {
+                // Inherited aliases have missed reports. Those of a new connection replace them.
+                let text =
+                    format_args!("reports of partition {partition} expired during the reset");
+                return Err(Logout::with_text(LogoutReason::Move, text));
+            }
             self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
             self.announce_replay_complete(partition);
         }

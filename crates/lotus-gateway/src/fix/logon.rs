@@ -169,6 +169,9 @@ impl Session {
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
         member.policy = crate::presence::compute_fix_policy(&self.gateway.reference, &logon);
         member.adapter = Some(Box::default());
+        if let Some(previous) = &mut self.member {
+            member.inherit_aliases(previous);
+        }
         let owner = (member.session, member.login);
         let register = Register::new(&self.gateway, owner, RegisterKind::Fix);
         self.fix = Some(FixState::ReadingCheckpoint(Box::new((register, logon))));

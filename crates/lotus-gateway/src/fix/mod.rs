@@ -396,7 +396,7 @@ impl Session {
             }
             let login_epoch = open.0.get_login_epoch();
             check_logon(&mut logon, StoredState { checkpoint: &[], login_epoch })?;
-            // The session starts over as it would on a new connection.
+            // The session starts over as it would on a new connection, but keeps its aliases.
             self.connection.restart_login(context.get_time());
             return self.log_on(logon, context);
         }

@@ -842,23 +842,44 @@ fn shows_no_report_to_a_connection_whose_login_was_revoked_while_its_gateway_was
     });
 }
 
-#[test]
-#[should_panic(expected = "380=1")]
-fn known_issue_live_reset_ends_aliases() {
+/// Fails to rename the order `a` to `b`, resets the numbers twice, and cancels `b`. If
+/// `is_duplicate`, another order has that id until it is filled during the first reset.
+fn cancel_after_live_reset(is_duplicate: bool, expected: &str) {
     run_scenario(|simulation| {
+        let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+        let session = SessionId(simulation.plan.member_count as u32 + 1);
+        let buyer = Connection::log_in_as(simulation, session, GATEWAYS[0], epoch, Vec::new());
         let mut connection = FixConnection::log_on(simulation, 1);
-        connection.send_request(simulation, "D", 2, "11=a|38=9");
-        connection.expect_message(simulation, "150=0|11=a")?;
-        connection.send_request(simulation, "G", 3, "11=b|41=a|38=9|99=1");
+        let first_id = if is_duplicate { "b" } else { "x" };
+        connection.send_request(simulation, "D", 2, &format!("11={first_id}|38=9"));
+        connection.send_request(simulation, "D", 3, "11=a|38=9");
+        connection.send_request(simulation, "G", 4, "11=b|41=a|38=9|99=1");
         connection.expect_message(simulation, "35=9|11=b")?;
-        let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
-        connection.send_message(simulation, "A", 1, &fields);
-        connection.expect_message(simulation, "35=A|141=Y")?;
+        for is_first in [true, false] {
+            let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+            connection.send_message(simulation, "A", 1, &fields);
+            if is_first {
+                buyer.send_action(simulation, TARGET, 1, create_order(1, Side::Buy, 9));
+            }
+            connection.input.clear();
+            connection.expect_message(simulation, "35=A|141=Y")?;
+        }
+        connection.expect_message(simulation, &format!("150=F|11={first_id}|97=Y"))?;
 
         connection.send_request(simulation, "F", 2, "11=c|41=b");
 
-        connection.expect_message(simulation, "150=4|11=c")
+        connection.expect_message(simulation, expected)
     });
+}
+
+#[test]
+fn cancels_an_order_by_the_id_of_a_replace_that_failed_before_a_live_reset() {
+    cancel_after_live_reset(false, "150=4|11=c|41=a");
+}
+
+#[test]
+fn cancels_no_other_order_by_the_id_of_one_that_is_filled_during_a_live_reset() {
+    cancel_after_live_reset(true, "35=9|11=c|39=2");
 }
 
 #[test]
