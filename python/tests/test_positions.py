@@ -153,3 +153,11 @@ def test_reconnects_below_the_epoch_of_any_later_program():
     ledger.begin_login()
 
     assert ledger.login_epoch == first_epoch + 1
+
+
+def test_starts_above_the_reconnects_of_a_program_whose_clock_was_ahead():
+    ledger = Ledger(SessionPosition(login_epoch=2**60))
+
+    ledger.begin_login()
+
+    assert ledger.login_epoch == 2**60 + 1001

@@ -273,7 +273,7 @@ class FailoverSession(Client[SessionEvent]):
             return False
         if self._ledger.has_attached or self._has_raised_epoch:
             return False
-        self._ledger.login_epoch = max(self._ledger.login_epoch, error.logout.value)
+        self._ledger.outrank_epoch(error.logout.value)
         self._has_raised_epoch = True
         return True
 

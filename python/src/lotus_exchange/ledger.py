@@ -28,6 +28,9 @@ from .messages import (
 from .renames import Renames
 from .values import get_partition
 
+# An earlier program adds 1 to its epoch with each attempt to reconnect, and must stay below.
+_EPOCH_MARGIN = 1000
+
 
 @dataclass
 class _Request:
@@ -51,7 +54,8 @@ class Ledger:
         self._skips_replay = skips_replay
         self.unstarted_partitions = set(position.unstarted_partitions)
         """Each skips its reports up to its first `ReplayComplete`, and gets no request before."""
-        self.login_epoch = position.login_epoch
+        self.login_epoch = 0
+        self.outrank_epoch(position.login_epoch)
         self.last_request_id = position.last_request_id
         self.last_report_numbers = list(position.last_report_numbers)
         self.generation_ids = dict(enumerate(position.generation_ids))
@@ -77,6 +81,10 @@ class Ledger:
         """Returns the partition that `request` goes to."""
         target = request.entries[0] if isinstance(request, MassQuote) else request
         return self.get_partition(target.symbol)
+
+    def outrank_epoch(self, epoch: int) -> None:
+        """Makes the next login outrank the program that has `epoch`, and its reconnects."""
+        self.login_epoch = max(self.login_epoch, epoch + _EPOCH_MARGIN)
 
     def begin_login(self) -> tuple[LoginEntry, ...]:
         """Raises the epoch for a new connection, and returns the `partitions` of its login."""

@@ -22,6 +22,11 @@ impl LinkDelay {
         self.shortest_exchange_ns.is_some()
     }
 
+    /// Returns the shortest round trip, or 0 until it is measured.
+    pub fn get_round_trip(&self) -> u64 {
+        self.shortest_exchange_ns.unwrap_or(0)
+    }
+
     pub fn record_exchange(&mut self, clock: &ClockOffset) {
         let duration_ns = clock.get_uncertainty();
         self.shortest_exchange_ns =

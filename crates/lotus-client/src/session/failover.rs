@@ -1,6 +1,6 @@
 //! Ends a connection, and moves the session to another gateway after a failure or on request.
 
-use super::{Phase, SessionEvent, SessionState, URGENT_DEADLINE};
+use super::{EPOCH_MARGIN, Phase, SessionEvent, SessionState, URGENT_DEADLINE};
 use crate::DisconnectReason;
 use crate::gateways::Departure;
 use crate::machine::convert_to_ns;
@@ -22,7 +22,7 @@ impl SessionState {
             && !self.has_raised_epoch
         {
             self.has_raised_epoch = true;
-            self.login_epoch = self.login_epoch.max(value);
+            self.login_epoch = self.login_epoch.max(value.saturating_add(EPOCH_MARGIN));
             is_final = false;
         }
         is_final |= matches!(self.phase, Phase::LoggingOut { .. });

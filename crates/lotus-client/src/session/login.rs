@@ -10,6 +10,9 @@ use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
 use rand::Rng;
 use std::time::Duration;
 
+/// One each for TCP, TLS and the login, and one for its commit and for jitter.
+const LOGIN_ROUND_TRIP_COUNT: u64 = 4;
+
 impl SessionState {
     pub(super) fn start_login(&mut self, now: u64) {
         // An idle session may have waited while its next gateway failed too.
@@ -41,9 +44,12 @@ impl SessionState {
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);
+        let login_timeout_ns = convert_to_ns(self.options.login_timeout);
         let timeout_ns = match self.remaining_failover_count {
-            0 => self.backoff.scale_timeout(convert_to_ns(self.options.login_timeout)),
-            _ => convert_to_ns(self.options.login_timeout / 4),
+            0 => self.backoff.scale_timeout(login_timeout_ns),
+            _ => (login_timeout_ns / 4)
+                .max(self.link_delay.get_round_trip().saturating_mul(LOGIN_ROUND_TRIP_COUNT))
+                .min(login_timeout_ns),
         };
         let timeout = Timeout::start(now, timeout_ns);
         self.phase = Phase::LoggingIn { connection, send_time: now, timeout };

@@ -39,6 +39,9 @@ use std::{net::SocketAddr, time::Duration};
 /// After losing a connection, this many attempts get a quarter of the login timeout and no backoff.
 /// The next gateways may have failed with the last one, and trading must resume within a second.
 const FAILOVER_ATTEMPT_COUNT: u32 = 6;
+/// How far a program's first epoch is above the highest one that it knows, if its clock is behind
+/// that. The earlier program adds 1 with each attempt to reconnect, and must stay below.
+const EPOCH_MARGIN: u64 = 1000;
 /// Deadlines in the past. A driver sees that the second is replaced by the first.
 const URGENT_DEADLINE: u64 = 0;
 const IDLE_DEADLINE: u64 = 1;
@@ -115,7 +118,9 @@ impl SessionState {
         let random = Pcg32::seed_from_u64(options.seed);
         Self {
             phase: Phase::Stopped,
-            login_epoch: position.as_ref().map_or(0, |position| position.login_epoch),
+            login_epoch: position
+                .as_ref()
+                .map_or(0, |position| position.login_epoch.saturating_add(EPOCH_MARGIN)),
             ledger: Ledger::new(position, options.skips_replay),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),

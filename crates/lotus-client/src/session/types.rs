@@ -31,7 +31,7 @@ pub struct SessionOptions {
     /// How the blocking client connects. The default allows only loopback addresses.
     pub tls: TlsOptions,
     /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
-    /// get a quarter of it, and further consecutive failures lengthen it.
+    /// get a quarter of it, or four round trips if that is longer, and further consecutive failures lengthen it.
     pub login_timeout: Duration,
     /// The session moves when its oldest request or heartbeat has had no response of any kind for
     /// this long plus two order deadlines, after which a gateway sends `Pending`. The default of

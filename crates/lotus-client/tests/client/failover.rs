@@ -171,6 +171,32 @@ fn reconnects_below_the_epoch_of_any_later_program() {
 }
 
 #[test]
+fn starts_above_the_reconnects_of_the_program_that_saved_its_position() {
+    let saved_epoch = WALL_TIME.0 / 1000 + 60_000_000;
+    let position = SessionPosition { login_epoch: saved_epoch, ..Default::default() };
+
+    let mut harness = Harness::start_session(create_session_options(), Some(position));
+
+    let ClientMessage::Login { login_epoch, .. } = harness.wait_for_login() else { panic!() };
+    assert_eq!(login_epoch, saved_epoch + 1001);
+}
+
+#[test]
+fn gives_the_first_login_after_a_move_the_time_that_its_link_needs() {
+    const ROUND_TRIP: u64 = 45 * MILLISECOND;
+    let mut harness = Harness::start_session(create_session_options(), None);
+    harness.advance_time(ROUND_TRIP);
+    harness.deliver(create_login_accepted(0));
+    harness.deliver(create_logout(LogoutReason::Move, 0));
+    harness.wait_for_login();
+    harness.take_events();
+
+    harness.advance_time(3 * ROUND_TRIP);
+
+    assert_eq!(harness.take_events(), []);
+}
+
+#[test]
 fn retries_a_superseded_first_login_once_with_a_higher_epoch() {
     let mut harness = Harness::start_session(create_session_options(), None);
     let winning_epoch = WALL_TIME.0 / 1000 + 60_000_000;
@@ -178,8 +204,8 @@ fn retries_a_superseded_first_login_once_with_a_higher_epoch() {
     harness.deliver(create_logout(LogoutReason::Superseded, winning_epoch));
 
     let ClientMessage::Login { login_epoch, .. } = harness.wait_for_login() else { panic!() };
-    assert_eq!(login_epoch, winning_epoch + 1);
-    harness.deliver(create_logout(LogoutReason::Superseded, winning_epoch + 5));
+    assert_eq!(login_epoch, winning_epoch + 1001);
+    harness.deliver(create_logout(LogoutReason::Superseded, winning_epoch + 5000));
     assert!(harness.machine.is_stopped());
 }
 
