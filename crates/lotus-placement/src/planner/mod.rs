@@ -14,7 +14,7 @@ pub(super) use observer::{GroupReport, Observer, Report};
 
 use super::{Layout, LayoutChange};
 use lotus_journal::DiskLevel;
-use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
+use lotus_transport::{CONTROL_GROUP, GroupId, NodeSet, NodeState};
 use lotus_types::NodeId;
 use observer::{GroupView, Health, Observation};
 
@@ -40,6 +40,33 @@ pub(super) fn plan_change(
     (!is_unchanged).then_some(LayoutChange::Plan { base_version, targets, settled_groups })
 }
 
+/// Returns whether `group` no longer needs its retiring replicas. Each, running or dead, may hold
+/// history that a target voter lacks.
+fn are_replicas_replaced(
+    layout: &Layout,
+    observation: &Observation,
+    group: GroupId,
+    view: &GroupView,
+) -> bool {
+    if group == CONTROL_GROUP {
+        // Every node stores the control records, so the leader's copy suffices.
+        let is_voter = layout.placement.get_voters(group).contains(&view.leader);
+        return view.is_settled && (!is_voter || view.ready_nodes.contains(view.leader));
+    }
+    let voters = NodeSet::from_iter(layout.placement.get_voters(group).iter().copied());
+    let complete_nodes = view.ready_nodes - view.dependent_nodes;
+    // A dead voter later copies from the complete ones. A running replica on an active node stays
+    // until then, as a further copy.
+    let may_skip_dead_voters = complete_nodes.is_quorum_of(voters)
+        && (layout.iterate_retiring_nodes(group)).all(|node| {
+            observation.is_dead(node) || layout.placement.get_node_state(node) != NodeState::Active
+        });
+    view.is_settled
+        && (voters - complete_nodes)
+            .iter()
+            .all(|node| may_skip_dead_voters && observation.is_dead(node))
+}
+
 /// The layout with the decisions of the current round.
 struct Draft<'a> {
     layout: Layout,
@@ -60,24 +87,21 @@ impl<'a> Draft<'a> {
         for group in layout.placement.iterate_all_groups() {
             let view = observation.groups.get(&group);
             let is_moving = layout.iterate_retiring_nodes(group).next().is_some();
-            // A retiring replica, running or dead, may hold history that a target voter lacks.
-            // Every node stores the control records, so there the leader's copy suffices.
-            let is_replaced = |view: &GroupView| {
-                let mut voters = layout.placement.get_voters(group).iter();
-                voters.all(|&node| {
-                    view.ready_nodes.contains(node)
-                        || (group == CONTROL_GROUP && node != view.leader)
-                }) && (group == CONTROL_GROUP || !view.needs_retiring_replicas)
-            };
-            if is_moving && view.is_some_and(|view| view.is_settled && is_replaced(view)) {
+            let is_replaced = |view| are_replicas_replaced(layout, observation, group, view);
+            if is_moving && view.is_some_and(is_replaced) {
                 settled_groups.push(group.0);
             }
+            // If only dead nodes have the history, a backfill waits for them and copies nothing.
+            let lacks_source = view
+                .is_some_and(|view| view.is_settled && view.ready_nodes.is_empty())
+                && layout.iterate_retiring_nodes(group).all(|node| observation.is_dead(node));
             for &node in layout.placement.get_voters(group) {
                 let is_ready = view.is_none_or(|view| view.ready_nodes.contains(node));
                 replica_counts[node.get_index()] += usize::from(group != CONTROL_GROUP);
                 // A group that grows has no retiring replica.
                 let is_changing = is_moving || view.is_some_and(|view| !view.is_settled);
-                build_counts[node.get_index()] += usize::from(is_changing && !is_ready);
+                build_counts[node.get_index()] +=
+                    usize::from(is_changing && !is_ready && !lacks_source);
             }
         }
         let (layout, targets) = (layout.clone(), Vec::new());

@@ -78,8 +78,8 @@ pub(super) struct GroupView {
     /// The leader reports so, and every host that is up knows the target.
     pub is_settled: bool,
     pub ready_nodes: NodeSet,
-    /// False if every target voter reports that it needs no entry of a retiring replica.
-    pub needs_retiring_replicas: bool,
+    /// The target voters that have not reported that they need no entry of a retiring replica.
+    pub dependent_nodes: NodeSet,
     /// During [`LOAD_WINDOW`].
     pub load: LoadRange,
     /// During [`APPLIED_LOAD_WINDOW`].
@@ -99,6 +99,12 @@ pub(crate) struct Observation {
     pub(super) unfit_nodes: NodeSet,
     /// The groups whose leader follows the current layout.
     pub(super) groups: BTreeMap<GroupId, GroupView>,
+}
+
+impl Observation {
+    pub(super) fn is_dead(&self, node: NodeId) -> bool {
+        self.health[node.get_index()] == Health::Dead
+    }
 }
 
 struct NodeHistory {
@@ -227,9 +233,15 @@ impl Observer {
                 leader,
                 is_settled: report.is_settled && layout.iterate_hosts(group).all(is_informed),
                 ready_nodes: report.ready_nodes,
-                needs_retiring_replicas: placement.get_voters(group).iter().any(|&node| {
-                    get_report(node).is_none_or(|report| report.dependent_groups.contains(&group.0))
-                }),
+                dependent_nodes: placement
+                    .get_voters(group)
+                    .iter()
+                    .copied()
+                    .filter(|&node| {
+                        get_report(node)
+                            .is_none_or(|report| report.dependent_groups.contains(&group.0))
+                    })
+                    .collect(),
                 load: history.compute_load(now, LOAD_WINDOW),
                 applied_load: history.compute_load(now, APPLIED_LOAD_WINDOW),
                 new_nodes,

@@ -4,6 +4,7 @@ use super::{Draft, Health, MAX_BUILDS_PER_NODE};
 use lotus_journal::DiskLevel;
 use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
 use lotus_types::NodeId;
+use std::collections::BTreeSet;
 
 impl Draft<'_> {
     /// Only a group with a leader can change its voters, so the others keep their targets.
@@ -86,22 +87,53 @@ impl Draft<'_> {
         };
         others.retain(|node| !voters.contains(node));
         others.sort_by_key(|&node| !self.is_usable(node, Health::Stable));
-        let placement = &self.layout.placement;
-        let usable_nodes = [&candidates[..], &others].concat();
-        // A voter whose zone has no replacement must not block the replacement of another.
-        let select_with_irreplaceable_voters = || {
-            candidates.extend(
-                voters.iter().filter(|&&node| placement.count_in_zone(&usable_nodes, node) == 0),
-            );
-            let has_replaceable_voter = candidates.len() < voters.len();
-            candidates.extend(others);
-            placement.select_control_voters(&candidates).filter(|_| has_replaceable_voter)
+        let Some(selected) = self.select_control_voters(&candidates, &others) else {
+            return;
         };
-        if let Some(selected) =
-            placement.select_control_voters(&usable_nodes).or_else(select_with_irreplaceable_voters)
-            && (!is_intact || selected.len() > voters.len())
-        {
+        let is_draining = |node| self.layout.placement.get_node_state(node) != NodeState::Active;
+        let has_new_voter = selected.iter().any(|node| !voters.contains(node));
+        let is_changed = has_new_voter
+            || selected.len() < voters.len()
+            || (voters.len() == 5 && is_draining(voters[0]) && !is_draining(selected[0]));
+        if is_changed && (!is_intact || selected.len() > voters.len()) {
             self.set_target(CONTROL_GROUP, selected);
         }
+    }
+
+    /// Selects from the usable `candidates` and `others`, and from the dead or draining voters that may stay.
+    fn select_control_voters(
+        &self,
+        candidates: &[NodeId],
+        others: &[NodeId],
+    ) -> Option<Vec<NodeId>> {
+        let (placement, usable_nodes) = (&self.layout.placement, [candidates, others].concat());
+        let list_unusable_voters = |predicate: &dyn Fn(NodeId) -> bool| {
+            let voters = self.get_voters(CONTROL_GROUP).iter().copied();
+            Vec::from_iter(voters.filter(|node| !candidates.contains(node) && predicate(*node)))
+        };
+        // A node that keeps its partitions keeps its vote too, so the group survives what they do.
+        let pinned_voters = list_unusable_voters(&|node| !placement.is_replaceable(node));
+        let select_with = |kept_voters: &[NodeId]| {
+            // Three voters that include a dead one tolerate no failure, so five are better.
+            let has_dead_voter = kept_voters
+                .iter()
+                .chain(&pinned_voters)
+                .any(|&node| self.observation.is_dead(node));
+            let dead_voters = list_unusable_voters(&|node| {
+                has_dead_voter && placement.get_node_state(node) == NodeState::Active
+            });
+            let (mut nodes, mut seen_nodes) = (
+                [candidates, kept_voters, others, &pinned_voters, &dead_voters].concat(),
+                BTreeSet::new(),
+            );
+            nodes.retain(|&node| seen_nodes.insert(node));
+            placement.select_control_voters(&nodes)
+        };
+        // A voter whose zone has no replacement must not block the replacement of another.
+        select_with(&[]).or_else(|| {
+            select_with(&list_unusable_voters(&|node| {
+                placement.count_in_zone(&usable_nodes, node) == 0
+            }))
+        })
     }
 }

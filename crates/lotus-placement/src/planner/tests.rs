@@ -17,6 +17,8 @@ struct Model {
     /// The running nodes whose replicas are never ready, because their disks hang or are critical.
     impaired_nodes: BTreeSet<u16>,
     disk_levels: BTreeMap<u16, DiskLevel>,
+    /// The groups of which no running replica can obtain the whole history.
+    incomplete_groups: BTreeSet<GroupId>,
     loads: BTreeMap<u16, u32>,
     /// When each replica that is being built will be ready.
     builds: BTreeMap<(GroupId, NodeId), Time>,
@@ -40,6 +42,7 @@ impl Model {
             down_nodes: BTreeSet::new(),
             impaired_nodes: BTreeSet::new(),
             disk_levels: BTreeMap::new(),
+            incomplete_groups: BTreeSet::new(),
             loads: BTreeMap::new(),
             builds: BTreeMap::new(),
             build_count: 0,
@@ -61,7 +64,9 @@ impl Model {
             load: self.loads.get(&group.0).copied().unwrap_or(1000),
             is_settled: voters.iter().all(is_built)
                 && (!is_moving || voters.iter().all(is_healthy)),
-            ready_nodes: ready_nodes.into_iter().filter(is_healthy).collect(),
+            ready_nodes: (ready_nodes.into_iter().filter(is_healthy))
+                .filter(|_| !self.incomplete_groups.contains(&group))
+                .collect(),
         })
     }
 
@@ -432,6 +437,80 @@ fn heals_the_control_group_while_the_last_node_of_another_zone_is_drained() {
     model.down_nodes.insert(0);
     model.run_for(30);
     assert_eq!(model.get_control_voters(), [1, 2, 3].into());
+}
+
+#[test]
+fn keeps_five_control_voters_if_three_would_include_a_dead_node() {
+    let mut model = Model::new(5, 3);
+    model.down_nodes.extend([0, 2]);
+    model.run_for(30);
+    assert_eq!(model.layout.placement.get_voters(CONTROL_GROUP).len(), 5);
+}
+
+#[test]
+fn keeps_the_control_vote_of_a_dead_or_drained_node_that_keeps_its_partitions() {
+    for is_draining in [false, true] {
+        let mut model = Model::new(5, 3);
+        model.replica_count = 5;
+        model.run_for(60);
+        match is_draining {
+            true => model.apply_change(LayoutChange::SetNodeState(NodeId(0), NodeState::Draining)),
+            false => model.down_nodes.extend([0]),
+        }
+
+        model.run_for(30);
+
+        let voters = model.layout.placement.get_voters(CONTROL_GROUP);
+        assert!(voters.len() == 5 && (voters[0] != NodeId(0)) == is_draining, "{voters:?}");
+    }
+}
+
+#[test]
+fn heals_other_groups_while_two_wait_for_the_history_of_the_dead_node() {
+    let mut model = Model::new(3, 3);
+    model.down_nodes.insert(0);
+    model.incomplete_groups.extend([0, 1].map(GroupId));
+    model.add_node(0);
+
+    model.run_for(60);
+
+    assert_eq!(model.list_groups(0), [0, 1].map(GroupId));
+}
+
+#[test]
+fn grows_the_control_group_beside_a_dead_voter_that_is_alone_in_its_zone() {
+    let mut model = Model::new(5, 3);
+    model.down_nodes.insert(0);
+    model.run_for(30);
+    model.down_nodes.insert(2);
+    model.run_for(30);
+    assert_eq!(model.get_control_voters().len(), 3);
+
+    model.down_nodes.remove(&0);
+    model.run_for(30);
+
+    assert_eq!(model.layout.placement.get_voters(CONTROL_GROUP).len(), 5);
+}
+
+#[test]
+fn releases_a_dead_or_draining_replica_beside_a_dead_voter_if_a_majority_has_the_history() {
+    for (is_draining, is_impaired) in [(false, false), (true, false), (false, true)] {
+        let mut model = Model::new(5, 3);
+        model.replica_count = 5;
+        model.run_for(60);
+        model.down_nodes.insert(2);
+        model.run_for(30);
+        model.impaired_nodes.extend(is_impaired.then_some(1));
+        model.add_node(0);
+        match is_draining {
+            true => model.apply_change(LayoutChange::SetNodeState(NodeId(0), NodeState::Draining)),
+            false => model.down_nodes.extend([0]),
+        }
+
+        model.run_for(60);
+
+        assert_eq!(model.list_groups(0).is_empty(), !is_impaired, "is_draining = {is_draining}");
+    }
 }
 
 #[test]

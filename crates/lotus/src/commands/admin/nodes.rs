@@ -227,7 +227,12 @@ fn check_destinations(
         return Ok(());
     }
     for group in placement.iterate_groups().filter(|&id| placement.get_voters(id).contains(&node)) {
-        for &voter in placement.get_voters(group) {
+        let voters = placement.get_voters(group);
+        // Replacing a dead voter takes no running one from its group.
+        let is_healing = status.is_node_down(node)
+            && 2 * voters.iter().filter(|&&voter| status.is_node_down(voter)).count()
+                < voters.len();
+        for &voter in voters {
             let has_target =
                 targets.iter().any(|&target| placement.can_replace(group, voter, target));
             ensure!(
@@ -242,7 +247,7 @@ fn check_destinations(
                 group.0
             );
             ensure!(
-                has_target || !status.is_node_down(voter),
+                has_target || is_healing || !status.is_node_down(voter),
                 "node {voter}, which shares partition {} with it, is down; start node {voter}, or add a \
                  node to its zone",
                 group.0
