@@ -19,6 +19,8 @@ the founding record protects. Always creating three and growing at once would ha
 Three zones give 2+2+1. The step between three and five is 2+1+1, which a zone's loss stops. A planner that added one voter at a time would have kept a group there for a whole
 catch-up. So the target goes from three to five at once, and the leader promotes the fourth only when the fifth is ready. The window that remains is three commits. A group that has an unavailable voter does not wait.
 
+Version 5 closes that window with [a joint configuration](membership-changes.md#between-three-and-five-voters), and an unavailable voter [no longer ends the wait](bugs/restart_during_growth_exposes_zone.md).
+
 A group does not grow if its five would give a zone three, and the command refuses such a cluster.
 
 ## What else assumed three

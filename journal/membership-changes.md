@@ -60,6 +60,21 @@ return to K + O with the nonvoter N. The rule for a step is unchanged.
   the voters that have lost data include a majority of K + O *or* of K + N. O and N alone do not.
 - The `raft` crate reaches J through intermediate configurations, and would commit with each. The adapter evaluates only the last.
 
+## Between three and five voters
+
+Single steps pass through four voters, which [a zone's loss stops](bugs/replica_change_stops_at_zone_failure.md). No sequence of the earlier configurations avoids that: five voters have a quorum
+with only one of the first three. From cluster version 5, the voters K and two more, P, take the steps K, K with one nonvoter, K with the nonvoters P, the joint J, and K + P, in either direction.
+A quorum of J is a majority of both K and K + P. J is stored as five voters of which P are paired; a replacement always has an even number.
+
+- **Raft.** Each quorum of J is a quorum of both neighbors, and a leader commits an entry of its term with one before it leaves J. That is the argument above.
+- **1** holds, because all five are members of J and of both neighbors. **2** to **4** use only that and the intersection. A lineage's holders are a quorum of one configuration, and the argument for them needs no more.
+- **Loss of data.** A round in J waits for an operator if the losses include a majority of K or of K + P. A shrinking group therefore tolerates two lost disks only until its leader appends J.
+- **Nonvoters join and leave one at a time.** A restarted leader regains its sent entries only if its log has at most four members, since no uncommitted entry can then stem from a configuration of three.
+- **Zones.** K has one voter in each zone, and K + P at most two, so every step survives any zone.
+- **J never waits.** Both neighbors tolerate every failure that J does. A leader that finds no reason to shrink, or is in P, goes to K + P.
+
+**Wrong guess:** that two failed voters can always leave at once. In group seed 17,000,046,517 two of the remaining three had lost their disks, and J then needed an operator. All three must be available.
+
 ## What the simulation found
 
 No seed lost an entry or elected two leaders once the first defect below was fixed.

@@ -63,7 +63,7 @@ A cut-off standby is [fenced](bugs/resume_without_leaves_standby_unfenced.md) no
 Group seeds 15,000,000,000 to 15,000,999,999 ran on the final rules, and 15,000,369,537 failed. Before [one further fix](bugs/replica_after_lost_range_has_no_state.md), the million from 14,000,000,000 had
 that bug's seed and 14,000,547,450, and an earlier 200,000 had 13,000,069,847 and 13,000,104,734.
 
-Those four, and 9,100,883,095 of 0.4.0, have one cause, which is open. A leader of five demotes a blocked voter just as two others die, and before it suspects them. Its log then names four voters, of which two run,
+Those four, and 9,100,883,095 of 0.4.0, have one cause, [since fixed](bugs/five_replicas_stall_during_voter_replacement.md). A leader of five demotes a blocked voter just as two others die, and before it suspects them. Its log then names four voters, of which two run,
 so the group waits for `force-recovery --majority-lost`. The simulated operator has already chosen the plain override.
 
 Group seeds 16,000,000,000 to 16,000,999,999 ran after the record had gained the [irrevocable position](bugs/second_disk_loss_discards_unconfirmed_entries.md) and the [peers' clocks](bugs/reverted_machine_loses_orders.md),

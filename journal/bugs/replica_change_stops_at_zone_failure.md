@@ -1,9 +1,7 @@
-# A zone's loss stops a group that is between three and five voters
-
-Status: open
+# A zone's loss stopped a group that was between three and five voters
 
 - **Found by** a review of [the design of five replicas](../five-replicas.md#growing-and-shrinking).
-- **Symptom.** A group that has four voters stops if the zone with two of them fails, until that zone returns. Three or five voters survive any zone.
-- **Cause.** A step changes one voter, so the group passes through 2+1+1.
-- **Fix.** Open. The leader promotes the fourth voter only when the fifth is ready, which leaves about three commits. Not tried: a joint configuration of the three and the five.
-- **Test.** `known_issue_replica_change_stops_at_zone_failure` in `lotus-replication`.
+- **Symptom.** A group with four voters stopped if the zone with two of them failed, until that zone returned.
+- **Cause.** A step changed one voter, so the group passed through 2+1+1: for three commits when it grew, and for the whole backfill of a remaining voter when it shrank.
+- **Fix.** From cluster version 5, [a joint configuration](../membership-changes.md#between-three-and-five-voters) of the three and the five. Release 0.4.0 would read that entry as another quorum, so a cluster keeps the single steps until its upgrade is finalized.
+- **Tests.** `survives_the_failure_of_any_zone_at_every_step_between_three_and_five_voters`, and the others in `resizing.rs`.

@@ -1,7 +1,7 @@
-# Open: `restarted_node_with_gap_stays_unready`
+# A restarted node with a gap that only a dead peer could fill stayed unready
 
 - **Found by:** reading the readiness rule; an independent test then showed it.
-- **Symptom:** A restarted node with a gap that only a dead peer can fill answers 503 on `/ready` while that peer is down, although it votes and serves orders.
-- **Cause:** `is_restoring` (crates/lotus-replication/src/consensus/reporting.rs) counts the gaps at the end of Recovery unless every voting peer is `Backfilling`, which a dead one is not. The fix of unfillable_gap_withdraws_all_gateways kept that rule on purpose, because the dead peer can hold the last copy.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/remainders/restarted_node_with_gap_stays_unready.py`, which is expected to fail.
+- **Symptom:** It answered 503 on `/ready` while that peer was down, although it voted and served orders.
+- **Cause:** The gaps at the end of Recovery counted unless every voting peer reported a backfill, which a dead one does not.
+- **Fix:** They no longer count once every reachable voter has answered that it lacks each of them. Ignoring dead peers alone would have been wrong: beside a survivor with one small gap, an empty node would be ready before it had copied the rest. The dead peer may hold the last copy, but it is not ready itself, so "every node is ready" still means that a disk can be replaced. When it returns, the gap counts again.
+- **Test:** `is_restored_after_a_restart_once_only_a_dead_peer_can_fill_its_gap`.

@@ -1,7 +1,7 @@
-# Open: `returned_node_never_becomes_ready`
+# A node that returned after healing stayed unready beside another dead node
 
 - **Found by:** the independent test of the consensus area.
-- **Symptom:** A node that returns after healing stays in Recovery, and `/ready` answers 503, for as long as another node is down.
-- **Cause:** the control group has removed node 0 from its voters, and the layout keeps that replica as retiring until the move settles, which needs node 2. The leader sends a nonmember nothing, so clause 5 of `advance_recovery` (crates/lotus-replication/src/consensus/recovery.rs) never holds. The replica's own log still makes it a voter, so `is_learner` (reporting.rs) is false and `check_restoration` fails.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/consensus/returned_node_never_becomes_ready.py`, which is expected to fail.
+- **Symptom:** `/ready` answered 503 for as long as the other node was down.
+- **Cause:** The control group had removed the node's vote, and kept its replica as retiring until a move that needed the dead node had ended. A leader sends a nonmember nothing, so the replica stayed in Recovery, and its own log still made it a voter.
+- **Fix:** A replica that has no vote in its completed round and is no target voter counts as a learner, for which `/ready` does not wait. That also covers a partition's retiring replica. The planner [no longer starts that move](two_failures_stop_control_group.md).
+- **Test:** `counts_as_a_learner_if_it_returns_after_its_removal`.

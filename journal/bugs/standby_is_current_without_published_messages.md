@@ -1,7 +1,7 @@
-# Open: `standby_is_current_without_published_messages`
+# A standby said `is_current` during an election although it lacked an acknowledged order
 
 - **Found by:** the independent test of the record area.
-- **Symptom:** During an election a standby's feed says `is_current` although it has lacked an acknowledged order for far over 200 ms.
-- **Cause:** `record_leader_commit` in lotus-replication/src/consensus/core.rs extends `current_until` whenever the standby has reached the commit index in its leader's message, also if that leader has not yet committed an entry of its term and so lacks the true index.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/record/standby_is_current_without_published_messages.py`, which is expected to fail.
+- **Symptom:** With slow disks, its feed said so for 2 s after the acknowledgement.
+- **Cause:** It took the commit index in any message of its leader as evidence. A new leader's index can be below its predecessor's until an entry of its term has committed.
+- **Fix:** A message counts only once the standby has committed an entry of the current term. `find_evidence_time` already had that rule, and now shares it. Cost: one comparison for each message. If a new leader's first commit takes over 200 ms, the standbys are not current meanwhile, also after a hand-over.
+- **Test:** `is_not_current_with_the_commit_index_of_a_leader_that_has_committed_no_entry_of_its_term`.

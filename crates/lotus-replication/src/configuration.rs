@@ -1,13 +1,19 @@
 //! The sets of nodes in a group's configuration, and its quorums.
 //!
-//! A *joint* configuration replaces one voter by another. Both are stored as voters and as
-//! nonvoters, and are *paired*: they share one vote, which counts only if both give it. A quorum is
-//! therefore a majority of the voters without the first, and also of those without the second.
+//! A *joint* configuration lies between two others, and its quorum is a majority of both. They differ
+//! in two *paired* nodes, which are stored as voters and as nonvoters:
+//!
+//! - With an even number of voters, one of the two replaces the other. They share one vote, which
+//!   counts only if both give it.
+//! - With five voters, both join or leave the other three. This needs [`JOINT_RESIZE_VERSION`].
 
 use lotus_journal::Configuration;
 
 use lotus_transport::{GroupId, NodeSet, Placement};
 use lotus_types::NodeId;
+
+/// The cluster version from which a group changes between three and five voters in a joint configuration.
+pub(super) const JOINT_RESIZE_VERSION: u16 = 5;
 
 /// Returns the configuration of a group that is founded with `voters`.
 pub fn create_configuration(voters: &[NodeId]) -> Configuration {
@@ -15,12 +21,21 @@ pub fn create_configuration(voters: &[NodeId]) -> Configuration {
     Configuration { voters: voters.0, ..Configuration::default() }
 }
 
-/// Returns whether `nodes` include a quorum of `voters`, of which `paired_voters` share one vote.
+/// Returns the voters on each side of a joint configuration, or `voters` twice without `paired_voters`.
+pub(super) fn split_voters(voters: NodeSet, paired_voters: NodeSet) -> [NodeSet; 2] {
+    if paired_voters.is_empty() || voters.len() % 2 == 1 {
+        return [voters - paired_voters, voters];
+    }
+    let second_voter: NodeSet = paired_voters.iter().skip(1).collect();
+    [voters - second_voter, voters - (paired_voters - second_voter)]
+}
+
+/// Returns whether `nodes` include a quorum of `voters`, which include `paired_voters`.
 pub(super) fn has_quorum(nodes: NodeSet, voters: NodeSet, paired_voters: NodeSet) -> bool {
     if paired_voters.is_empty() {
         return nodes.is_quorum_of(voters);
     }
-    paired_voters.iter().all(|node| nodes.is_quorum_of(voters - node.into()))
+    split_voters(voters, paired_voters).into_iter().all(|side| nodes.is_quorum_of(side))
 }
 
 /// Returns whether entries that `configuration` or a successor has committed can be on `nodes` alone.
@@ -32,7 +47,7 @@ pub(super) trait ConfigurationExt {
     /// Returns the voters. There are none if the configuration is unknown.
     fn get_voters(&self) -> NodeSet;
     fn get_nonvoters(&self) -> NodeSet;
-    /// Returns the two voters that share a vote, or none unless the configuration is joint.
+    /// Returns the two paired voters, or none unless the configuration is joint.
     fn get_paired_voters(&self) -> NodeSet;
 
     fn get_members(&self) -> NodeSet {
@@ -50,19 +65,21 @@ pub(super) trait ConfigurationExt {
     /// Returns how many voters must lose data for a committed entry to be lost. If the last step is
     /// an uncommitted promotion, entries may still commit with the smaller quorum before it.
     fn get_loss_threshold(&self, has_uncommitted_voter: bool) -> usize {
-        let voter_count = self.get_voters().len();
-        let is_growing =
-            has_uncommitted_voter && self.get_nonvoters().is_empty() && voter_count > 2;
-        let is_joint = !self.get_paired_voters().is_empty();
-        raft::majority(voter_count - usize::from(is_growing || is_joint))
+        let voter_count = split_voters(self.get_voters(), self.get_paired_voters())[0].len();
+        let is_growing = has_uncommitted_voter
+            && (self.get_nonvoters() | self.get_paired_voters()).is_empty()
+            && voter_count > 2;
+        raft::majority(voter_count - usize::from(is_growing))
     }
 
-    /// Returns whether a loss of data on `nodes` can lose a committed entry. The configurations
-    /// before and after a joint one each have one of its paired voters, so those count as one.
+    /// Returns whether a loss of data on `nodes` can lose a committed entry. Either side of a joint
+    /// configuration can have committed one.
     fn is_loss_possible(&self, nodes: NodeSet, has_uncommitted_voter: bool) -> bool {
-        let duplicate_count = (nodes & self.get_paired_voters()).len().saturating_sub(1);
-        (nodes & self.get_voters()).len() - duplicate_count
-            >= self.get_loss_threshold(has_uncommitted_voter)
+        let (voters, paired_voters) = (self.get_voters(), self.get_paired_voters());
+        if paired_voters.is_empty() {
+            return (nodes & voters).len() >= self.get_loss_threshold(has_uncommitted_voter);
+        }
+        split_voters(voters, paired_voters).into_iter().any(|side| nodes.is_quorum_of(side))
     }
 }
 
@@ -92,10 +109,11 @@ mod tests {
 
     #[test]
     fn relates_joint_quorums_and_losses_to_the_configurations_before_and_after() {
-        for voters in [0b1111, 0b11_1111] {
+        for (voters, absent_voters) in [(0b1111, [1, 2]), (0b11_1111, [1, 2]), (0b1_1111, [0, 3])] {
             let joint = Configuration { voters, nonvoters: 0b11, ..Configuration::default() };
             for nodes in (0..=voters).map(NodeSet) {
-                let is_majority = [1, 2].map(|bit| nodes.is_quorum_of(NodeSet(voters - bit)));
+                let is_majority =
+                    absent_voters.map(|bits| nodes.is_quorum_of(NodeSet(voters - bits)));
                 assert_eq!(joint.is_quorum(nodes), is_majority == [true; 2], "{nodes:?}");
                 assert_eq!(can_commit_alone(joint, nodes), is_majority != [false; 2], "{nodes:?}");
             }

@@ -220,6 +220,7 @@ impl ReplicaProcess {
     #[inline(never)]
     fn flush_all(&mut self, consensus: &mut Replica, now: Time, context: &mut Context<Self>) {
         consensus.set_disk_level(self.services.journal.get_admission_level());
+        consensus.set_cluster_version(self.services.peers.get_cluster_version());
         if consensus.is_recovering() {
             consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
         }

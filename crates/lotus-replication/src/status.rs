@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 /// The Raft role of a replica.
@@ -108,7 +109,8 @@ pub struct GroupStatus {
     pub is_disk_slow: bool,
     /// The voters at the end of the log, in order of preference; none if the log is empty.
     pub voters: Vec<NodeId>,
-    /// The two of `voters` that share one vote while one replaces the other.
+    /// The two of `voters` in which the sides of a joint configuration differ: one replaces the other, or
+    /// both join or leave.
     #[serde(default)]
     pub paired_voters: Vec<NodeId>,
     /// The voters at `commit_index`, in order of preference.
@@ -170,6 +172,19 @@ impl GroupStatus {
         let [voters, paired_voters] =
             [&self.voters, &self.paired_voters].map(|list| list.iter().copied().collect());
         crate::configuration::has_quorum(nodes.into_iter().collect(), voters, paired_voters)
+    }
+
+    /// Returns whether `running_nodes` are a majority of five target voters, but no quorum because one
+    /// has lost its vote during its Recovery. An override then makes the most recent replica the sole voter.
+    pub fn lacks_demoted_voter(&self, running_nodes: NodeSet) -> bool {
+        let [voters, target_set] = [&self.voters, &self.target_voters]
+            .map(|list| NodeSet::from_iter(list.iter().copied()));
+        self.can_force_sole_voter
+            && (voters.len(), target_set.len()) == (4, 5)
+            && self.paired_voters.is_empty()
+            && (voters - target_set).is_empty()
+            && running_nodes.is_quorum_of(target_set)
+            && !running_nodes.is_quorum_of(voters)
     }
 
     /// Returns whether the group has stopped because committed entries are lost.

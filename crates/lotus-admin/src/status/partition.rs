@@ -32,6 +32,9 @@ pub struct PartitionSummary {
     /// Whether that replica has started any generation that was due.
     #[serde(skip)]
     pub has_resumed: bool,
+    /// Whether a majority of its replicas runs, but is no quorum because one of them has lost its vote.
+    #[serde(skip)]
+    pub lacks_demoted_voter: bool,
     /// The highest term of any replica.
     pub term: u64,
     /// The highest commit index of any replica.
@@ -110,7 +113,9 @@ impl PartitionSummary {
             replica.can_force_recovery || phases.contains(&replica.state)
         };
         self.leader.is_none()
-            && (self.replicas.iter().any(is_waiting) || self.find_node_awaiting_choice().is_some())
+            && (self.replicas.iter().any(is_waiting)
+                || self.lacks_demoted_voter
+                || self.find_node_awaiting_choice().is_some())
     }
 
     /// Returns whether the group keeps a connected quorum that accepts orders without `node`.
@@ -191,7 +196,7 @@ impl PartitionSummary {
         {
             let nodes = sort_nodes(replica);
             format!("an operator, because nodes {nodes:?}, a majority, may have lost data")
-        } else if 2 * unreachable.len() >= self.replicas.len() {
+        } else if 2 * unreachable.len() >= self.replicas.len() || self.lacks_demoted_voter {
             format!("nodes {unreachable:?}, without which there is no quorum")
         } else if let Some(replica) =
             self.replicas.iter().find(|replica| replica.can_force_recovery)
@@ -428,6 +433,9 @@ pub(super) fn summarize_group(
         is_elected: views().any(|(_, ReplicaView { phase, replica, .. })| {
             phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
         }),
+        lacks_demoted_voter: (views().map(|(_, view)| view.replica))
+            .max_by_key(|replica| (replica.last_term, replica.last_index))
+            .is_some_and(|it| it.lacks_demoted_voter(views().map(|(id, _)| NodeId(id)).collect())),
         term,
         commit_index,
         is_settled,
@@ -465,6 +473,7 @@ mod tests {
             is_elected: false,
             wait_cause: None,
             has_resumed: false,
+            lacks_demoted_voter: false,
             term: 1,
             commit_index: 1,
             is_settled: false,

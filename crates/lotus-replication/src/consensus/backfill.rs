@@ -77,6 +77,17 @@ impl Backfill {
         }
     }
 
+    /// Returns whether `nodes` is not empty, and each has answered that it lacks all that is missing here.
+    pub fn have_same_gaps(&self, nodes: NodeSet) -> bool {
+        let is_shared = |indexes: &RangeInclusive<u64>| {
+            let mut gaps = self.unfilled_gaps.iter();
+            gaps.any(|gap| gap.indexes == *indexes && (nodes - gap.sources).is_empty())
+        };
+        !nodes.is_empty()
+            && !self.coverage.has_damage
+            && self.iterate_missing_ranges().all(is_shared)
+    }
+
     fn find_recorded_nodes(&self, indexes: &RangeInclusive<u64>) -> NodeSet {
         let records = self.loss_records.iter().filter(|record| record.indexes == *indexes);
         NodeSet(records.fold(0, |nodes, record| nodes | record.nodes))

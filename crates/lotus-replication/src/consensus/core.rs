@@ -44,6 +44,8 @@ pub(super) struct Core {
     /// When the evidence expires that this replica has reached its leader's commit index. It ages
     /// with time and not with ticks, so it also expires while this node is paused.
     current_until: Time,
+    /// The last term in which this replica, as a standby, has committed an entry of that term.
+    confirmed_term: u64,
 }
 
 impl Core {
@@ -61,6 +63,7 @@ impl Core {
             inherited_index: 0,
             change_index: 0,
             current_until: Time::ZERO,
+            confirmed_term: 0,
             env,
         }
     }
@@ -100,12 +103,10 @@ impl Core {
             let deadlines = self.peers.iter().map(|peer| peer.standby.follows_until);
             deadlines.chain([now + self.env.evidence_lifetime]).filter(has_quorum).max()?
         } else {
-            // A leader with one follower of five voters may be deposed, and one without a committed
-            // entry of its term may not know its predecessor's commit index.
+            // A leader with one follower of five voters may be deposed.
             let leader = self.raft.get_leader()?;
-            let commit_term = self.raft.get_log().get_term(self.raft.get_commit_index());
             (self.peers.has_quorum_with(|peer| peer.node == leader)
-                && commit_term == Some(self.raft.get_term()))
+                && self.confirmed_term == self.raft.get_term())
             .then_some(self.current_until)?
         };
         let lifetime_ns = self.env.evidence_lifetime.as_nanos() as u64;
@@ -231,9 +232,14 @@ impl Core {
         is_standby
     }
 
-    /// Records a message from the leader, whose commit index is `commit`.
+    /// Records a message from the leader, whose commit index is `commit`. Until an entry of its term has
+    /// committed, that can be below its predecessor's.
     fn record_leader_commit(&mut self, commit: u64) {
-        if self.raft.get_commit_index() >= commit {
+        let (term, commit_index) = (self.raft.get_term(), self.raft.get_commit_index());
+        if self.confirmed_term != term && self.raft.get_log().get_term(commit_index) == Some(term) {
+            self.confirmed_term = term;
+        }
+        if commit_index >= commit && self.confirmed_term == term {
             self.current_until = self.env.get_evidence_deadline();
         }
         self.election.record_leader_message();

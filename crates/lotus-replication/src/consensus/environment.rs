@@ -17,6 +17,8 @@ pub(super) struct Environment {
     /// Random, and constant for one replica process.
     pub term_offset: u16,
     pub cluster_evidence: ClusterEvidence,
+    /// 0 until the driver has reported it.
+    pub cluster_version: u16,
     pub evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
@@ -31,6 +33,7 @@ impl Environment {
             now,
             term_offset: (random >> 16) as u16,
             cluster_evidence: ClusterEvidence::default(),
+            cluster_version: 0,
             evidence_lifetime,
             effects: Vec::new(),
             last_nonce: random,

@@ -10,10 +10,13 @@
 //! Each step changes at most one voter, so consecutive quorums intersect. If a group of three or
 //! five replaces a voter, the old and the new one are paired in a [joint](crate::configuration)
 //! configuration for one step. Each of its quorums includes a quorum of the step before and of the
-//! step after, and the group survives the failure of both paired voters. The nonvoting steps exist
+//! step after, and the group survives the failure of both paired voters. A change between three and
+//! five voters [pairs](resizing) the two that join or leave. The nonvoting steps exist
 //! for Recovery: the members of a configuration include the voters of its predecessor and of every
 //! successor, and so everyone to whom a replica can have made a promise that still matters.
 //! `journal/membership-changes.md` has the argument.
+
+mod resizing;
 
 use lotus_journal::Configuration;
 use lotus_transport::NodeSet;
@@ -45,32 +48,44 @@ pub fn advance_membership(core: &mut Core, handover: &Handover, transfers: &Tran
 /// Returns the next voters and nonvoting members. Paired voters are in both sets.
 fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
     let (voters, empty) = (core.peers.get_voters(), NodeSet::default());
-    if let Some(node) = core.raft.get_log().get_configuration().get_nonvoters().iter().next() {
-        if !core.peers.find_peer(node).is_some_and(|peer| may_join(core, transfers, peer)) {
-            return Some((voters, empty));
+    let nonvoters = core.raft.get_log().get_configuration().get_nonvoters();
+    let learners = core.peers.iter().filter(|peer| may_join(core, transfers, peer));
+    let learners = Vec::from_iter(learners.map(|peer| peer.node));
+    let has_learners = resizing::has_enough_learners(core, learners.len());
+    if resizing::is_joint(core) {
+        return Some(resizing::leave_joint_configuration(core, transfers));
+    }
+    // One nonvoter leaves at a time, so that the number of members changes by one in each step.
+    if let Some(node) = nonvoters.iter().find(|node| !has_learners || !learners.contains(node)) {
+        return Some((voters, nonvoters - node.into()));
+    }
+    if let Some(node) = nonvoters.iter().next() {
+        if resizing::may_grow_jointly(core, learners.len()) {
+            return resizing::plan_growth(core, nonvoters, &learners);
+        } else if nonvoters.len() > 1 {
+            return Some((voters, nonvoters - node.into()));
         }
-        let has_synced_step = core.raft.get_matched_index(node) >= core.get_change_index();
         let paired_voters = find_replaced_voter(core, transfers, node)
             .map_or(empty, |replaced| NodeSet::from_iter([replaced, node]));
-        return has_synced_step.then_some((voters | node.into(), paired_voters));
+        return has_synced_step(core, node).then_some((voters | node.into(), paired_voters));
     }
     let leaving = find_leaving_voter(core, transfers).filter(|&node| node != core.env.node);
+    if leaving.is_some()
+        && let Some(pair) = resizing::find_surplus_pair(core)
+    {
+        return Some((voters, pair));
+    }
     if let Some(node) = leaving.or_else(|| find_blocked_voter(core)) {
         return Some((voters - node.into(), node.into()));
     }
     if !core.peers.get_paired_voters().is_empty() {
         return None;
     }
-    let mut learners = core.peers.iter().filter(|peer| may_join(core, transfers, peer));
-    let node = learners.next()?.node.into();
-    // Four voters in three zones do not survive a zone's loss, so the fifth must follow at once.
-    let awaits_fifth_voter = (voters.len(), core.peers.get_target_set().len()) == (3, 5)
-        && (voters - core.peers.select_nodes(Peer::is_available)).is_empty()
-        && learners.next().is_none();
-    if awaits_fifth_voter {
-        return None;
-    }
-    Some((voters, node))
+    learners.first().filter(|_| has_learners).map(|&node| (voters, node.into()))
+}
+
+fn has_synced_step(core: &Core, node: NodeId) -> bool {
+    core.raft.get_matched_index(node) >= core.get_change_index()
 }
 
 /// Returns a voter of more than three whose Recovery awaits a silent member. As a nonmember it needs
@@ -81,8 +96,12 @@ fn find_blocked_voter(core: &Core) -> Option<NodeId> {
     let other_voters = core.peers.get_voters() - node.into();
     // Without a quorum of the others the demotion would never commit, and the group needs its vote.
     let has_quorum = core.peers.select_nodes(Peer::is_available).is_quorum_of(other_voters);
-    (other_voters.len() >= 3 && has_quorum && core.peers.get_paired_voters().is_empty())
-        .then_some(node)
+    // Two of five replicas must never be a quorum, because an override can exclude any two.
+    let min_voter_count = core.peers.get_target_set().len().clamp(4, 5) - 1;
+    (other_voters.len() >= min_voter_count
+        && has_quorum
+        && core.peers.get_paired_voters().is_empty())
+    .then_some(node)
 }
 
 /// Returns whether `peer` is as complete a replica as this leader, history included.
@@ -100,7 +119,8 @@ fn may_join(core: &Core, transfers: &Transfers, peer: &Peer) -> bool {
     let voters = core.peers.get_voters();
     // A learner that makes up for an unavailable voter does not wait for its application and history.
     let replaced = find_replaced_voter(core, transfers, peer.node).map_or(voters, NodeSet::from);
-    let is_degraded = !(replaced - core.peers.select_nodes(Peer::is_available)).is_empty();
+    let is_degraded = !(replaced - core.peers.select_nodes(Peer::is_available)).is_empty()
+        || resizing::lacks_fifth_voter(core);
     let can_vote = peer.has_bounded_lag() && peer.readiness > Readiness::Stalled;
     (core.peers.get_target_set() - voters).contains(peer.node)
         && (is_complete_replica(core, transfers, peer) || (is_degraded && can_vote))
@@ -140,8 +160,13 @@ fn get_health(core: &Core, node: NodeId) -> Health {
 /// Returns a voter that the group can spare. This leader comes last.
 pub fn find_leaving_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> {
     let (target_set, voters) = (core.peers.get_target_set(), core.peers.get_voters());
-    if !core.peers.get_paired_voters().is_empty() {
+    if resizing::is_joint(core) {
+        return None;
+    } else if !core.peers.get_paired_voters().is_empty() {
         return find_leaving_paired_voter(core, transfers);
+    } else if let Some(pair) = resizing::find_surplus_pair(core) {
+        let node = pair.iter().max_by_key(|&node| node == core.env.node);
+        return node.filter(|_| resizing::can_spare_pair(core, transfers, pair));
     }
     if voters.len() <= target_set.len() {
         return None;
@@ -171,8 +196,7 @@ fn find_leaving_paired_voter(core: &Core, transfers: &Transfers) -> Option<NodeI
     }
     if complete.contains(staying) {
         // A disk that has just hung is not yet reported as stalled.
-        let has_synced_step = core.raft.get_matched_index(staying) >= core.get_change_index();
-        return has_synced_step.then_some(leaving);
+        return has_synced_step(core, staying).then_some(leaving);
     }
     // No other step is possible meanwhile, so healing undoes the replacement.
     let mut surplus = (core.peers.get_voters() - target_set).iter();

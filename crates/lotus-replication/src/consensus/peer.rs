@@ -156,7 +156,7 @@ pub(super) struct Peers {
     target_set: NodeSet,
     /// The voters that Raft and the peers' roles reflect.
     voters: NodeSet,
-    /// Likewise, the voters that share a vote.
+    /// Likewise, the paired voters of a joint configuration.
     paired_voters: NodeSet,
     /// Likewise, the nodes that a leader replicates to.
     replicas: NodeSet,

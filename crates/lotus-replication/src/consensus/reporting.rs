@@ -57,11 +57,7 @@ pub fn get_status(
         term: core.raft.get_term(),
         leader: core.raft.get_leader(),
         is_serving: get_serving_term(core, handover).is_some(),
-        is_learner: !core.peers.is_voter()
-            && !core.gate.is_probing()
-            && !recovery.was_blocked_voter
-            && !transfers.backfill.is_restoring()
-            && core.gate.get_floor().is_none_or(|floor| !floor.is_voter),
+        is_learner: is_learner(core, transfers, recovery),
         readiness: core.peers.own_readiness,
         is_disk_slow: core.persistence.is_disk_slow(),
         voters: core.peers.list_voters(),
@@ -94,6 +90,19 @@ pub fn get_status(
     }
 }
 
+fn is_learner(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
+    let is_round_voter = core.gate.get_floor().map(|floor| floor.is_voter);
+    // No leader tells a removed replica of its removal, so its own log can still make it a voter.
+    let has_left =
+        is_round_voter == Some(false) && !core.peers.get_target_set().contains(core.env.node);
+    has_left
+        || (!core.peers.is_voter()
+            && !core.gate.is_probing()
+            && !recovery.was_blocked_voter
+            && !transfers.backfill.is_restoring()
+            && is_round_voter != Some(true))
+}
+
 fn get_follower_status(core: &Core, peer: &Peer) -> FollowerStatus {
     let matched_index = core.raft.get_matched_index(peer.node);
     FollowerStatus {
@@ -117,12 +126,17 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
     }
 }
 
-/// Returns whether a gap keeps the node out of service. Neither healing nor a gap that no replica can
-/// fill may do that.
+/// Returns whether a gap keeps the node out of service. Neither healing nor a gap that no reachable
+/// replica can fill may do that.
 fn is_restoring(core: &Core, Transfers { backfill, .. }: &Transfers) -> bool {
     let peers = || core.peers.iterate_voting_peers();
     let is_complete = |peer: &Peer| peer.is_available() && peer.readiness == Readiness::Ready;
-    (backfill.is_restoring() && peers().any(|peer| peer.readiness != Readiness::Backfilling))
+    let may_fill_gap = || {
+        let sources = peers().filter(|peer| peer.view.is_reachable()).map(|peer| peer.node);
+        peers().any(|peer| peer.readiness != Readiness::Backfilling)
+            && !backfill.have_same_gaps(sources.collect())
+    };
+    (backfill.is_restoring() && may_fill_gap())
         || (backfill.has_catch_up_gap() && peers().any(is_complete))
 }
 

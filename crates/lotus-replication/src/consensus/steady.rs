@@ -144,6 +144,10 @@ impl Replica {
         }
     }
 
+    pub fn set_cluster_version(&mut self, version: u16) {
+        self.consensus.core.env.cluster_version = version;
+    }
+
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {
         if !self.is_steady(now) {
             return self.flush_all(now, output);

@@ -15,6 +15,7 @@ use raft::{Changer, Progress, ProgressState, Raft};
 
 pub use self::conversion::get_raft_id;
 use self::conversion::{convert_from_raft_entry, convert_to_raft_entry, get_node_id};
+use crate::configuration::split_voters;
 use crate::log::Log;
 use crate::message::RaftBody;
 
@@ -240,10 +241,10 @@ impl RaftAdapter {
         if let Ok((configuration, changes)) = Changer::new(tracker).leave_joint() {
             tracker.apply_conf(configuration, changes, last_index);
         }
-        let incoming_voter: NodeSet = paired_voters.iter().skip(1).collect();
+        let [outgoing, incoming] = split_voters(voters, paired_voters);
         for (nodes, change_type) in [
-            (voters - incoming_voter, AddNode),
-            (learners | incoming_voter, AddLearnerNode),
+            (outgoing, AddNode),
+            (learners | (incoming - outgoing), AddLearnerNode),
             (removed, RemoveNode),
         ] {
             for node in nodes.iter() {
@@ -253,9 +254,10 @@ impl RaftAdapter {
             }
         }
         if !paired_voters.is_empty() {
-            let swap = [AddLearnerNode, AddNode].into_iter().zip(paired_voters.iter());
-            let swap = Vec::from_iter(swap.map(|(kind, node)| create_change(kind, node)));
-            let result = Changer::new(tracker).enter_joint(false, &swap);
+            let changes = Vec::from_iter(paired_voters.iter().map(|node| {
+                create_change(if incoming.contains(node) { AddNode } else { AddLearnerNode }, node)
+            }));
+            let result = Changer::new(tracker).enter_joint(false, &changes);
             let (configuration, changes) = result.expect("the configuration is not joint yet");
             tracker.apply_conf(configuration, changes, last_index);
         }

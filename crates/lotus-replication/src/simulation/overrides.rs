@@ -166,6 +166,14 @@ impl World {
             .map_or(0, |(old, new)| old.saturating_sub(new.max(stored_count))))
     }
 
+    /// Returns the survivor that the operator's command makes the sole voter, if any.
+    fn find_sole_voter(&self, survivors: &[usize]) -> Option<usize> {
+        let statuses = survivors.iter().map(|&node| (node, self.get_survivor(node).get_status()));
+        let (node, best) = statuses.max_by_key(|(_, it)| (it.last_term, it.last_index))?;
+        let running_nodes = survivors.iter().map(|&node| NodeId(node as u16)).collect();
+        (survivors.len() == 1 || best.lacks_demoted_voter(running_nodes)).then_some(node)
+    }
+
     /// Forces each survivor that accepts it, as the operator's command does, until all commit again.
     /// Returns how many of the earlier committed entries they had to keep.
     pub fn force_survivors(&mut self, survivors: &[usize]) -> Result<usize, Failure> {
@@ -181,13 +189,14 @@ impl World {
                 })
         };
         while self.now < deadline {
-            for &node in survivors {
+            let sole_voter = self.find_sole_voter(survivors);
+            for &node in sole_voter.as_ref().map_or(survivors, std::slice::from_ref) {
                 let mut is_forced = false;
                 self.apply_input(node, |replica, now| {
                     let wall_time_ns = START_TIME_NS + now.0;
-                    is_forced = match survivors.len() {
-                        1 => replica.force_sole_voter(now, wall_time_ns),
-                        _ => replica.force_recovery(now, wall_time_ns),
+                    is_forced = match sole_voter {
+                        Some(_) => replica.force_sole_voter(now, wall_time_ns),
+                        None => replica.force_recovery(now, wall_time_ns),
                     };
                 })?;
                 self.summary.override_count += u64::from(is_forced);

@@ -3,6 +3,7 @@
 mod loss;
 mod membership;
 mod pending_jobs;
+mod resizing;
 mod restarts;
 mod retention;
 mod unreached_snapshots;
@@ -534,6 +535,44 @@ fn is_restored_after_a_catch_up_if_only_a_dead_peer_can_fill_its_gap() {
     for status in [1, 2].map(|node| scenario.get_status(node)) {
         assert!(status.history.missing_entry_count > 0 && status.is_restored(), "{status:?}");
     }
+}
+
+#[test]
+fn is_restored_after_a_restart_once_only_a_dead_peer_can_fill_its_gap() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.inject(&[Kill(1)]);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    scenario.0.nodes[2].disk.archive.entries.remove(&1000).unwrap();
+    scenario.0.report_coverage(2);
+    scenario.inject(&[Crash(0), Start(1)]);
+
+    scenario.wait_until(100 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().is_restored()
+    });
+
+    let [actual, expected] = [1, 2].map(|node| scenario.0.nodes[node].disk.archive.get_coverage());
+    assert_eq!(actual.gaps, expected.gaps, "node 2 has entries that node 1 lacks");
+    assert!(!actual.gaps.is_empty());
+}
+
+#[test]
+fn is_not_current_with_the_commit_index_of_a_leader_that_has_committed_no_entry_of_its_term() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    let entry = scenario.propose(0);
+    scenario
+        .wait_until(ELECTION_TIMEOUT, |world| world.checker.committed.len() as u64 == entry.index);
+    scenario.inject(&[Crash(0)]);
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_leader() == Some(NodeId(1))
+    });
+    scenario.inject(&[SetDiskHung(1, true)]);
+    scenario.advance(ELECTION_TIMEOUT / 2);
+
+    let status = scenario.get_status(2);
+
+    assert!(status.leader == Some(NodeId(1)) && status.commit_index < entry.index, "{status:?}");
+    assert!(!scenario.0.get_consensus(2).unwrap().is_current(scenario.0.now));
 }
 
 #[test]

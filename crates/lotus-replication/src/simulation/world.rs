@@ -20,7 +20,7 @@ use crate::consensus::{
     ClockSample, ClusterEvidence, Consensus, Effect, MachineState, PeerView, Replica, Write,
 };
 use crate::message::Message;
-use lotus_types::NodeId;
+use lotus_types::{MAX_CLUSTER_VERSION, NodeId};
 
 /// How long the group may take to recover completely once the faults have ended.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -98,6 +98,8 @@ pub(super) struct World {
     pub has_slow_jobs: bool,
     /// Whether the survivors of a permanent failure may be damaged, and crash during the override.
     pub has_damaged_survivors: bool,
+    /// The cluster version that the replicas learn with their next input.
+    pub cluster_version: u16,
     /// How long a starting node awaits the committed positions of other nodes.
     pub evidence_delay: Duration,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
@@ -138,6 +140,7 @@ impl World {
             has_process_crashes: false,
             has_slow_jobs: false,
             has_damaged_survivors: false,
+            cluster_version: MAX_CLUSTER_VERSION,
             evidence_delay: Duration::ZERO,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),
@@ -357,6 +360,7 @@ impl World {
         for peer in consensus.get_peer_nodes().iter() {
             consensus.update_peer(self.now, peer, views[peer.get_index()]);
         }
+        consensus.set_cluster_version(self.cluster_version);
         let is_pending = self.now < *evidence_time;
         let evidence = ClusterEvidence { is_pending, ..ClusterEvidence::default() };
         consensus.update_cluster_evidence(self.now, evidence);

@@ -25,7 +25,7 @@ impl Scenario {
 
     /// Returns the longest time between two commits during the change.
     #[track_caller]
-    fn change_voters(&mut self, voters: &[u16]) -> Duration {
+    pub(super) fn change_voters(&mut self, voters: &[u16]) -> Duration {
         self.set_target(voters);
         let gap = self.measure_longest_gap(8 * ELECTION_TIMEOUT);
         let status = self.get_status(voters[0].into());
@@ -34,7 +34,7 @@ impl Scenario {
     }
 
     /// Returns the voters and the nonvoters of every configuration so far, as bit sets.
-    fn list_steps(&self) -> Vec<(u128, u128)> {
+    pub(super) fn list_steps(&self) -> Vec<(u128, u128)> {
         self.0.checker.configurations.iter().map(|step| (step.voters, step.nonvoters)).collect()
     }
 
@@ -291,6 +291,19 @@ fn replaces_dead_voter_and_then_restarts_without_it() {
 }
 
 #[test]
+fn counts_as_a_learner_if_it_returns_after_its_removal() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[Crash(2)]);
+    scenario.change_voters(&[0, 1, 3]);
+
+    scenario.inject(&[Start(2)]);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+
+    let status = scenario.get_status(2);
+    assert!(status.voters.contains(&NodeId(2)) && status.is_learner, "{status:?}");
+}
+
+#[test]
 fn makes_learner_a_member_before_it_votes() {
     let mut scenario = Scenario::start_with_spares(3);
     scenario.change_voters(&[0, 1, 2, 3]);
@@ -401,29 +414,9 @@ fn grows_to_five_voters_and_survives_two_failures() {
     scenario.finish();
 }
 
-/// Node `n` is in the zone of node `n + 3`.
-#[test]
-#[should_panic(expected = "no commit without the zone of two of four voters")]
-fn known_issue_replica_change_stops_at_zone_failure() {
-    let mut scenario = Scenario::start_with_spares(3);
-    scenario.set_target(&[0, 1, 2, 3, 4]);
-    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
-        world.checker.configurations.iter().any(|step| step.voters.count_ones() > 3)
-    });
-    let (voters, _) = *scenario.list_steps().last().unwrap();
-    let zone = (0..3).find(|zone| voters >> (zone + 3) & 1 == 1).unwrap();
-
-    scenario.inject(&[Crash(zone), Crash(zone + 3)]);
-
-    scenario.advance(5 * ELECTION_TIMEOUT);
-    let gap = scenario.measure_longest_gap(2 * ELECTION_TIMEOUT);
-    assert!(gap < ELECTION_TIMEOUT, "no commit without the zone of two of four voters");
-}
-
 /// Node 3 is blocked by the dead node 0, so the leader removes its vote. Node 1 fails before that commits.
 #[test]
-#[should_panic(expected = "three of five replicas accept no forced recovery")]
-fn known_issue_five_replicas_stall_during_voter_replacement() {
+fn forces_three_of_five_replicas_during_the_demotion_of_one_of_them() {
     let mut scenario = Scenario::start_with_spares(5);
     scenario.change_voters(&[2, 0, 1, 3, 4]);
     scenario.inject(&[Crash(0), Wipe(3), Start(3)]);
@@ -437,6 +430,13 @@ fn known_issue_five_replicas_stall_during_voter_replacement() {
     let actual = scenario.0.force_survivors(&[2, 3, 4]);
 
     assert!(actual.is_ok(), "three of five replicas accept no forced recovery: {actual:?}");
+}
+
+#[test]
+fn forces_three_of_five_replicas_after_a_random_demotion() {
+    for seed in [13_000_069_847, 13_000_104_734, 14_000_547_450, 15_000_369_537] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
 }
 
 #[test]

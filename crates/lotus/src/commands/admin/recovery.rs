@@ -4,7 +4,7 @@ mod survivors;
 mod unconfirmed;
 
 use self::survivors::{
-    Survivor, find_snapshot_holders, find_survivors, find_unrecoverable_partitions, list_replicas,
+    Survivor, find_sole_voters, find_survivors, find_unrecoverable_partitions, list_replicas,
 };
 use self::unconfirmed::{Choice, resolve_requests};
 use crate::commands::UsageError;
@@ -99,7 +99,9 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     }
     let mut control_replicas = list_replicas(&status);
     control_replicas.retain(|(group, _, replica)| {
-        *group == CONTROL_GROUP && replica.can_force_recovery && arguments.partitions.is_empty()
+        let is_waiting = replica.can_force_recovery
+            || (status.control.lacks_demoted_voter && replica.can_force_sole_voter);
+        *group == CONTROL_GROUP && is_waiting && arguments.partitions.is_empty()
     });
     let waiting = || arguments.select_partitions(&status).filter(|it| it.can_force_recovery());
     ensure!(
@@ -114,7 +116,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
     }
     let ids = Vec::from_iter(waiting().map(|partition| partition.id.0));
-    let mut holders = find_snapshot_holders(list_replicas(&status));
+    let mut holders = find_sole_voters(list_replicas(&status));
     holders.retain(|Survivor { group, .. }| {
         ids.contains(&group.0) || (*group == CONTROL_GROUP && !control_replicas.is_empty())
     });

@@ -50,11 +50,15 @@ pub(super) fn find_survivors(replicas: Vec<Replica>) -> Vec<Survivor> {
     find_best_replicas(replicas.clone()).into_values().filter(is_survivor).collect()
 }
 
-/// Returns the replicas whose snapshot is more recent than every log of their group's running majority.
-pub(super) fn find_snapshot_holders(replicas: Vec<Replica>) -> Vec<Survivor> {
-    let is_holder =
-        |best: &Survivor| best.status.can_force_from_snapshot && best.status.can_force_sole_voter;
-    find_best_replicas(replicas).into_values().filter(is_holder).collect()
+/// Returns the replicas that must become sole voters although a majority runs: their snapshot is more
+/// recent than every log, or that majority includes a demoted voter.
+pub(super) fn find_sole_voters(replicas: Vec<Replica>) -> Vec<Survivor> {
+    let is_sole_voter = |Survivor { group, status, .. }: &Survivor| {
+        let hosts = replicas.iter().filter(|(id, ..)| id == group);
+        (status.can_force_from_snapshot && status.can_force_sole_voter)
+            || status.lacks_demoted_voter(hosts.map(|(_, node, _)| NodeId(*node)).collect())
+    };
+    find_best_replicas(replicas.clone()).into_values().filter(is_sole_voter).collect()
 }
 
 /// Returns the partitions that have neither a majority nor a survivor, followed by the control
@@ -129,7 +133,30 @@ mod tests {
             let other = GroupStatus { last_index, ..GroupStatus::default() };
             let replicas = vec![(GroupId(0), 0, other), (GroupId(0), 1, holder.clone())];
 
-            assert_eq!(find_snapshot_holders(replicas).len(), expected_count, "{last_index}");
+            assert_eq!(find_sole_voters(replicas).len(), expected_count, "{last_index}");
+        }
+    }
+
+    #[test]
+    fn finds_a_sole_voter_if_the_running_majority_includes_a_demoted_voter() {
+        let status = GroupStatus {
+            voters: [0, 1, 2, 4].map(NodeId).into(),
+            target_voters: [0, 1, 2, 3, 4].map(NodeId).into(),
+            can_force_sole_voter: true,
+            ..GroupStatus::default()
+        };
+        for (nodes, expected) in [(&[2, 3, 4][..], Some(2)), (&[2, 4], None), (&[1, 2, 4], None)] {
+            let replicas = nodes.iter().map(|&node| {
+                (
+                    GroupId(0),
+                    node,
+                    GroupStatus { last_index: u64::from(node == 2), ..status.clone() },
+                )
+            });
+
+            let actual = find_sole_voters(replicas.collect()).pop().map(|voter| voter.node);
+
+            assert_eq!(actual, expected, "{nodes:?}");
         }
     }
 
