@@ -17,7 +17,7 @@ pub type RecordLoader = Rc<dyn Fn() -> Result<Option<Vec<ReferenceRecord>>, Stri
 pub struct NodeOptions {
     /// The node's identity, its peers and the placement of partitions.
     pub cluster: ClusterOptions,
-    /// The admin secrets that it accepts, which the venue's sites share. The first signs site epochs.
+    /// The admin secrets that it accepts, oldest first. The venue's sites share one, which signs site epochs.
     pub site_secrets: Vec<lotus_types::Secret>,
     /// The most scheduler threads that it uses.
     pub thread_count: usize,

@@ -7,7 +7,7 @@ use crate::Node;
 use crate::site::Confirmation;
 use lotus_runtime::Time;
 use lotus_transport::NodeSet;
-use lotus_types::ShardLayout;
+use lotus_types::{Secret, ShardLayout};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -31,10 +31,12 @@ pub(crate) struct ShardGroup {
     /// The nodes that were suspected when an operator forced a group of any shard.
     lost_nodes: Mutex<NodeSet>,
     pub confirmation: Confirmation,
+    /// See [`NodeOptions::site_secrets`](crate::NodeOptions::site_secrets).
+    pub site_secrets: Vec<Secret>,
 }
 
 impl ShardGroup {
-    pub fn new(layout: ShardLayout, stall_timeout: Duration) -> Self {
+    pub fn new(layout: ShardLayout, stall_timeout: Duration, site_secrets: Vec<Secret>) -> Self {
         let states = (0..layout.get_shard_count()).map(|_| ShardState::default()).collect();
         Self {
             layout,
@@ -43,6 +45,7 @@ impl ShardGroup {
             is_stopping: false.into(),
             lost_nodes: Mutex::default(),
             confirmation: Confirmation::default(),
+            site_secrets,
         }
     }
 

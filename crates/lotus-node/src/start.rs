@@ -18,7 +18,7 @@ use lotus_placement::{Control, ControlLink};
 use lotus_replication::{ReplicaOptions, ReplicaStorage, Replicas};
 use lotus_runtime::{ExitReason, Supervisor, SupervisorOptions, Timeline};
 use lotus_transport::{Cluster, ClusterOptions, Peers, PeersLink, Service};
-use lotus_types::{PartitionId, Secret, ShardLayout};
+use lotus_types::{PartitionId, ShardLayout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -29,7 +29,6 @@ use std::sync::Arc;
 struct SharedOptions {
     group: Arc<ShardGroup>,
     cluster_id: [u8; 16],
-    site_secrets: Vec<Secret>,
     archive_directory: Option<PathBuf>,
     order_address: Option<SocketAddr>,
     fix_address: Option<SocketAddr>,
@@ -101,9 +100,12 @@ impl Node {
 
         let partition_count = peers.get_placement().get_group_count() as u16;
         let shared = SharedOptions {
-            group: Arc::new(ShardGroup::new(layout.clone(), detector.failure_timeout)),
+            group: Arc::new(ShardGroup::new(
+                layout.clone(),
+                detector.failure_timeout,
+                options.site_secrets,
+            )),
             cluster_id,
-            site_secrets: options.site_secrets,
             archive_directory: options.archive_directory,
             order_address: addresses.order_address,
             fix_address: options.fix_address,
@@ -245,7 +247,6 @@ fn start_roles(
             exchange_site_token: create_token_exchange(
                 (control.clone(), peers.clone()),
                 group.clone(),
-                options.site_secrets,
             ),
         };
         Gateway::start(root, options)

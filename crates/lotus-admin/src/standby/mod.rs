@@ -22,8 +22,8 @@ use lotus_node::{PeerSite, SiteChange, SiteRecord, SiteRole};
 use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// The primary site stops trading only while the standby site's lag is below this.
-const MAX_SWITCHOVER_LAG_MS: u64 = 1000;
+/// The primary site hands over, or finalizes an upgrade, only while the standby site's lag is below this.
+const MAX_LAG_MS: u64 = 1000;
 
 /// Repeats `attempt` until it succeeds or `deadline` has passed.
 pub(crate) fn retry_until<T>(
@@ -52,7 +52,8 @@ pub fn check_other_site_version(config: &ClusterConfig, version: u16) -> Result<
     Ok(())
 }
 
-/// Fails unless the venue's other site, if it has one, applies the log of every partition.
+/// Fails unless the venue's other site, if it has one, applies the log of every partition and, as a
+/// standby site, receives this one's.
 pub fn check_other_site_ledgers(config: &ClusterConfig) -> Result<()> {
     let site = SiteView::fetch(config)?;
     if site.get_record().is_err() {
@@ -60,7 +61,24 @@ pub fn check_other_site_ledgers(config: &ClusterConfig) -> Result<()> {
     }
     let other = site.fetch_other_site(config)?;
     ensure!(!other.has_stopped_replica, "a replica has stopped; see `lotus status` there");
+    if other.get_record().is_ok_and(|record| record.role == SiteRole::Standby) {
+        let lag_ms = other.find_lag_ms()?;
+        ensure!(lag_ms < MAX_LAG_MS, "it is {lag_ms} ms behind, and would miss the new rules");
+    }
     other.check_leaders()
+}
+
+/// Fails if the venue's other site runs, and would prove its promotion with this site's old secret.
+pub fn wait_for_shared_secret(config: &ClusterConfig, timeout: Duration) -> Result<()> {
+    retry_until(Instant::now() + timeout, || {
+        let other = SiteView::fetch(config)?.fetch_other_site(config);
+        ensure!(
+            !other.is_ok_and(|other| other.signs_with_old_secret),
+            "the other site has not learned that this one has the new secret; nothing was changed. \
+             Repair the link between the sites, and run this command again"
+        );
+        Ok(())
+    })
 }
 
 /// Fails unless the venue's other site, if it has one, can hold `replica_count` replicas of a partition.
@@ -110,7 +128,7 @@ pub fn switch_over(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
         let other = site.fetch_other_site(config).context("the primary site does not answer")?;
         if other.get_record()?.epoch <= own.epoch {
             let lag_ms = site.find_lag_ms()?;
-            ensure!(lag_ms < MAX_SWITCHOVER_LAG_MS, "this site is {lag_ms} ms behind");
+            ensure!(lag_ms < MAX_LAG_MS, "this site is {lag_ms} ms behind");
             // An earlier switchover may have sealed partitions, if its record was lost since.
             other.check_leaders().context("the primary site cannot hand over")?;
         }
@@ -184,11 +202,14 @@ pub fn resume_site(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
     let &SiteRecord { epoch, role, .. } = site.get_record()?;
     ensure!(role == SiteRole::Primary, "this site is not the primary, and nothing was changed");
     let other = site.fetch_other_site(config);
-    ensure!(
-        other.is_ok() || !SiteView::is_running(&other),
-        "the other site runs, but refuses this directory's admin secret, so it may have been \
-         promoted; nothing was changed. If it was not, stop its nodes first"
-    );
+    if SiteView::is_running(&other)
+        && let Err(error) = other
+    {
+        return Err(error.context(
+            "the other site runs, but refuses this directory's admin secret or gives no valid \
+             answer, so it may have been promoted; nothing was changed. If it was not, stop its nodes first",
+        ));
+    }
     let other_record = other.ok().and_then(|other| other.record);
     ensure!(
         other_record.is_none_or(|it| it.epoch < epoch + u64::from(it.role != SiteRole::Primary)),

@@ -61,13 +61,17 @@ pub fn promote_site(
     let other_record = other.as_ref().ok().and_then(|other| other.record.as_ref());
     let is_other_primary = match other_record {
         Some(other) => other.role == SiteRole::Primary && (is_due || other.epoch >= record.epoch),
-        // A node that refuses the admin secret may trade.
+        // A node that refuses the admin secret, or gives an invalid answer, may trade.
         None => is_due && other.is_err() && SiteView::is_running(&other),
     };
     ensure!(
         !is_other_primary,
         "the primary site still runs, and nothing was changed; use `lotus standby switchover`, or \
-         stop all its nodes first"
+         stop all its nodes first{}",
+        other
+            .as_ref()
+            .err()
+            .map_or(String::new(), |error| format!(". Its answer: {:#}", error.root_cause()))
     );
     if !is_due {
         return confirm_primary_site(config, &site, other.is_ok(), deadline);

@@ -1,7 +1,6 @@
 //! The state of one site, merged from the `GET /site` answers of its nodes.
 
 use super::list_peer_nodes;
-use crate::admin::SecretRefused;
 use crate::{AdminClient, map_concurrently};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
@@ -16,6 +15,28 @@ use std::time::Duration;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first cluster version of a release that has [`SiteStatus::copied_versions`].
 const COPY_REPORT_VERSION: u16 = 5;
+
+/// The error of an address that another cluster has taken over.
+#[derive(Debug)]
+struct OtherCluster(SocketAddr);
+
+impl std::fmt::Display for OtherCluster {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "another cluster answers at {}", self.0)
+    }
+}
+
+/// Returns whether `error` shows that no node of the site answers. A refused secret, a failed TLS
+/// handshake and an HTTP error are answers.
+fn is_absence(error: &anyhow::Error) -> bool {
+    let Some(error) = error.downcast_ref::<std::io::Error>() else {
+        return error.is::<OtherCluster>();
+    };
+    match error.get_ref().and_then(|cause| cause.downcast_ref::<ureq::Error>()) {
+        Some(cause) => matches!(cause, ureq::Error::Timeout(_) | ureq::Error::ConnectionFailed),
+        None => error.kind() != std::io::ErrorKind::InvalidData,
+    }
+}
 
 /// The state of one site.
 pub struct SiteView {
@@ -43,6 +64,8 @@ pub struct SiteView {
     waiting_addresses: Vec<SocketAddr>,
     /// Whether a node that has answered [has one](SiteStatus::has_stopped_replica).
     pub(super) has_stopped_replica: bool,
+    /// Whether a node that has answered [does](SiteStatus::signs_with_old_secret).
+    pub signs_with_old_secret: bool,
     partition_count: u16,
     trading_count: usize,
     has_reference_data: bool,
@@ -63,9 +86,9 @@ impl SiteView {
         Self::fetch_nodes(config, peer.id, &peer.nodes)
     }
 
-    /// Returns whether `result`, which is that of a fetch, shows a running node.
+    /// Returns whether `result`, which is that of a fetch, shows a node that runs or may run.
     pub fn is_running(result: &Result<Self>) -> bool {
-        result.as_ref().map_or_else(|error| error.is::<SecretRefused>(), |_| true)
+        !result.as_ref().is_err_and(is_absence)
     }
 
     /// Returns a client for the node at `address` of the site `id`.
@@ -84,14 +107,14 @@ impl SiteView {
         let results = map_concurrently(nodes, |&PeerNode { admin_address: address, .. }| {
             let client = Self::create_client(config, id, address).with_timeout(STATUS_TIMEOUT);
             let status: SiteStatus = client.get_json("/site")?;
-            ensure!(status.id == id, "another cluster answers at {address}");
+            ensure!(status.id == id, OtherCluster(address));
             Ok((address, status))
         });
         let (mut answers, mut error) = (Vec::new(), None::<anyhow::Error>);
         for result in results {
             match result {
                 Ok(answer) => answers.push(answer),
-                Err(_) if error.as_ref().is_some_and(|error| error.is::<SecretRefused>()) => {}
+                Err(_) if error.as_ref().is_some_and(|error| !is_absence(error)) => {}
                 Err(cause) => error = Some(cause),
             }
         }
@@ -129,6 +152,7 @@ impl SiteView {
             time_ms: statuses.clone().map(|status| status.time_ms).max().unwrap_or(0),
             waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
             has_stopped_replica: statuses.clone().any(|status| status.has_stopped_replica),
+            signs_with_old_secret: statuses.clone().any(|status| status.signs_with_old_secret),
             partition_count: config.partition_count,
             trading_count: statuses.clone().map(|status| status.trading_count).sum(),
             has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),

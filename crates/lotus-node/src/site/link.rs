@@ -6,6 +6,7 @@
 use super::record::{
     RecordProgress, create_change, create_progress_write, create_record_change, read_progress,
 };
+use super::token::KeyIds;
 use super::{PeerNode, PeerSite, SiteRecord, SiteRole, read_record};
 use crate::Node;
 use lotus_access::{ACTIVATION_KEY, is_mirrored_key};
@@ -54,6 +55,15 @@ pub struct RecordResponse {
     /// Whether the responder hears the leader of its control group, and has had a majority's records.
     /// The driver clears it if the request's [barrier](Node::submit_read_barrier) has not committed.
     pub is_current: bool,
+    /// The responder's keys. It must be last: the previous release neither reads nor sends it.
+    #[serde(deserialize_with = "deserialize_key_ids")]
+    key_ids: Option<KeyIds>,
+}
+
+fn deserialize_key_ids<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<KeyIds>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl RecordResponse {
@@ -166,6 +176,7 @@ impl Node {
         RecordResponse {
             request,
             site: PeerSite { id: self.reference.cluster_id, layout_version, nodes },
+            key_ids: record.as_ref().and_then(|record| self.list_key_ids(record)),
             record,
             is_complete: (changes.as_ref())
                 .is_some_and(|&(_, version)| control.list_changes(version, 1).is_empty()),
@@ -223,6 +234,8 @@ impl Node {
             own.supersede(epoch)
         } else if !is_paired {
             return None;
+        } else if let Some(change) = self.prepare_peer_keys(response.key_ids.take()) {
+            return Some(change);
         } else if response.site.layout_version > own.peer.layout_version {
             SiteRecord { peer: response.site.clone(), ..own }
         } else {

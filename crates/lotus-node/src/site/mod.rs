@@ -65,6 +65,9 @@ pub struct SiteStatus {
     /// The node's Unix time.
     #[serde(default)]
     pub time_ms: u64,
+    /// Whether it has a newer admin secret than it knows the other site to have.
+    #[serde(default)]
+    pub signs_with_old_secret: bool,
 }
 
 /// Applies the site's record to one shard.
@@ -192,6 +195,7 @@ impl Node {
             ),
             withdrawal_version: self.reference.get_withdrawal_version(),
             time_ms: self.root.get_system().get_wall_time() / 1_000_000,
+            signs_with_old_secret: record.as_ref().is_some_and(|it| self.signs_with_old_secret(it)),
             record,
             max_version: self.control.get_status().supported_versions.max,
             has_reference_data: progress.has_completed,

@@ -146,7 +146,7 @@ pub(super) struct RecordProgress {
     pub has_completed: bool,
 }
 
-fn read_value<T: DeserializeOwned>(control: &Control, key: &str) -> Option<T> {
+pub(super) fn read_value<T: DeserializeOwned>(control: &Control, key: &str) -> Option<T> {
     let value = postcard::from_bytes(&control.get_record(key)?.value);
     Some(value.unwrap_or_else(|error| panic!("the record {key:?} is malformed: {error}")))
 }
@@ -165,7 +165,7 @@ pub(super) fn read_progress(control: &Control) -> RecordProgress {
         .unwrap_or(RecordProgress { version: None, has_completed: true })
 }
 
-fn create_write(key: &str, value: &impl Serialize) -> RecordWrite {
+pub(super) fn create_write(key: &str, value: &impl Serialize) -> RecordWrite {
     let mut bytes = Vec::new();
     append_encoded(&mut bytes, value);
     RecordWrite { key: key.to_owned(), value: bytes.into(), expected_version: None }

@@ -279,6 +279,32 @@ fn issues_no_token_of_the_next_epoch_while_it_hands_over() {
 }
 
 #[test]
+fn is_superseded_by_the_token_of_a_promoted_site_that_has_missed_the_finalization() {
+    run_sites(
+        |plan| plan.new_release_percent = Some(100),
+        |sites| {
+            sites.set_link_cut(true);
+            sites.sites[0].members.clear();
+            sites.sites[0].complete_upgrade()?;
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            sites.wait_for_partitions(1, |status| !status.site.is_following)?;
+            sites.run_for(SECOND)?;
+            let mut connection = send_login(&mut sites.sites[1], 0, SiteToken::default());
+            let messages = connection.receive_messages(&mut sites.sites[1], SECOND)?;
+            let ServerMessage::LoginAccepted { site_token, .. } = messages[0] else {
+                panic!("{messages:?}")
+            };
+
+            let _connection = send_login(&mut sites.sites[0], 1, site_token);
+
+            sites.run_for(SECOND)?;
+            assert_eq!(get_role(sites, 0), Some(SiteRole::Superseded));
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn ignores_a_later_site_epoch_with_a_wrong_proof() {
     run_sites(
         |_| {},

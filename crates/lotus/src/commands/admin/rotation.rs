@@ -4,12 +4,16 @@ use super::nodes::open_cluster;
 use super::restart::{self, run_node_command};
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
-use lotus_admin::SiteView;
 use lotus_admin::{NodeAdministration, NodeSecrets, find_other_directory, load_cluster_config};
+use lotus_admin::{SiteView, wait_for_shared_secret};
 use lotus_config::{ClusterConfig, ConfigError, RotatingSecret};
 use lotus_node::SiteRole;
 use lotus_types::Secret;
 use serde_json::json;
+use std::time::Duration;
+
+/// The sites exchange their keys once a second.
+const SHARED_SECRET_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Replace the peer secret and the admin secret while the venue trades
 ///
@@ -120,6 +124,9 @@ fn find_other_secret(cluster: &NodeAdministration, is_retiring: bool) -> Result<
         role == SiteRole::Primary || is_retiring || secret.is_some() || own.is_rotating(),
         "rotate the secrets of the primary site first"
     );
+    if is_retiring && own.previous.is_some() && other.current == own.current {
+        wait_for_shared_secret(&cluster.config, SHARED_SECRET_TIMEOUT)?;
+    }
     Ok(secret)
 }
 

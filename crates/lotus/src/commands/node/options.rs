@@ -38,9 +38,10 @@ pub fn create_node_options(
     settings.describe_removed_settings().iter().for_each(|message| tracing::warn!("{message}"));
     let admin_secret = &config.admin_secret;
     Ok(NodeOptions {
-        // The other site may be down during a rotation, and then knows only the previous one.
         site_secrets: Vec::from_iter(
-            admin_secret.previous.into_iter().chain(admin_secret.iterate_accepted()),
+            [admin_secret.previous, Some(admin_secret.current), admin_secret.next]
+                .into_iter()
+                .flatten(),
         ),
         thread_count,
         cluster: ClusterOptions {

@@ -16,11 +16,12 @@ use lotus_admin::{
     PromotionOptions, PromotionResult, load_cluster_config, promote_site, remove_standby_site,
     resume_site, switch_over,
 };
-use lotus_types::Timestamp;
+use lotus_types::{PartitionId, Timestamp};
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// Run a second site that copies the venue and can take over
 #[derive(clap::Args)]
@@ -130,6 +131,22 @@ fn run_removal(ChangeArguments { directory, timeout }: ChangeArguments) -> Resul
     Ok(writeln!(open_text_output(), "{text}")?)
 }
 
+fn convert_time(time: Timestamp) -> SystemTime {
+    UNIX_EPOCH + Duration::from_nanos(time.0)
+}
+
+/// Returns the time before which a promotion has lost nothing. A partition has no synchronized time if
+/// this site was the last to trade it, as after its part of a switchover, and then sets no limit.
+fn find_complete_time(
+    synchronized_times: impl Iterator<Item = (PartitionId, Option<Timestamp>)>,
+    complete_times: &BTreeMap<PartitionId, SystemTime>,
+) -> Option<SystemTime> {
+    let times = synchronized_times.filter_map(|(id, time)| {
+        time.map(|time| complete_times.get(&id).copied().unwrap_or(convert_time(time)))
+    });
+    times.min()
+}
+
 fn run_promotion(
     ChangeArguments { directory, timeout }: ChangeArguments,
     options: PromotionOptions,
@@ -138,7 +155,6 @@ fn run_promotion(
     let PromotionResult { site, has_changed, is_promoted, complete_times } =
         run_with_progress("Promoting", || promote_site(&config, options, timeout))?;
     let (mut output, directory) = (open_text_output(), directory.display());
-    let convert_time = |time: Timestamp| UNIX_EPOCH + Duration::from_nanos(time.0);
     let format_time = |time| humantime::format_rfc3339_micros(time).to_string();
     let statuses = site.partitions.iter().filter(|_| is_promoted);
     let rows = Vec::from_iter(statuses.filter_map(|(&id, status)| {
@@ -146,12 +162,9 @@ fn run_promotion(
         Some((id, last_time, status.site.get_current_promotion()?))
     }));
     let has_diverged = rows.iter().any(|(.., promotion)| promotion.has_diverged);
-    let times = rows.iter().map(|(id, _, promotion)| {
-        let log_time = convert_time(promotion.synchronized_time?);
-        Some(complete_times.get(id).copied().unwrap_or(log_time))
-    });
-    // `None` is the minimum.
-    let complete_time = times.min().flatten().filter(|_| !has_diverged).map(format_time);
+    let times = rows.iter().map(|&(id, _, promotion)| (id, promotion.synchronized_time));
+    let complete_time =
+        find_complete_time(times, &complete_times).filter(|_| !has_diverged).map(format_time);
     let partitions = Vec::from_iter(rows.iter().map(|(id, time, promotion)| {
         json!({
             "partition": id.0,
@@ -188,4 +201,18 @@ fn run_promotion(
         false => "That promotion had already completed, and nothing was changed.",
     };
     Ok(writeln!(output, "{state}")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn takes_the_complete_time_from_the_partitions_that_a_switchover_has_not_handed_over() {
+        let times = [None, Some(Timestamp(7)), Some(Timestamp(5))];
+
+        let actual = find_complete_time((0..).map(PartitionId).zip(times), &BTreeMap::new());
+
+        assert_eq!(actual, Some(convert_time(Timestamp(5))));
+    }
 }

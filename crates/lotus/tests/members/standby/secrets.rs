@@ -45,6 +45,55 @@ fn ignores_a_site_token_that_a_retired_admin_secret_has_signed() {
 }
 
 #[test]
+fn is_superseded_by_a_token_of_a_site_that_has_yet_to_retire_its_old_secret() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    let load_config = |name| load_cluster_config(&sites.0.get_path(name)).unwrap();
+    sites.wait_until_synchronized("west");
+    ["east", "west"].iter().for_each(|name| _ = run(&format!("down --dir {name}")));
+    sites.rotate_admin_secret("east", false);
+    load_config("west")
+        .admin_secret
+        .add_next(Some(load_config("east").admin_secret.current))
+        .unwrap();
+    load_config("west").admin_secret.switch_to_next().unwrap();
+    run("up --dir west --detach");
+    run("up --dir east --detach");
+    lotus_admin::wait_for_shared_secret(&load_config("east"), TIMEOUT).unwrap();
+    sites.kill_site("east");
+    load_config("east").admin_secret.retire_previous().unwrap();
+    sites.promote_site("west");
+    let site_token = sites.buy_share("west", 1).1.site_token;
+    sites.kill_site("west");
+    run("up --dir east --detach");
+    run("standby resume --dir east --other-was-not-promoted");
+
+    let position = SessionPosition { site_token, ..sites.buy_share("east", 2).1 };
+    let result = Client::connect(sites.create_options("east"), Some(position), TIMEOUT / 10);
+
+    assert!(result.is_err(), "the old site has accepted the login");
+    sites.wait_for_status("east", "superseded");
+}
+
+#[test]
+fn takes_a_site_whose_certificate_is_not_trusted_for_a_running_one() {
+    let sites = Sites::start(1);
+    let other = Sites::start_primary("--partitions 1");
+    sites.wait_until_synchronized("west");
+    let config = load_cluster_config(&sites.0.get_path("west")).unwrap();
+    let site = SiteView::fetch(&config).unwrap();
+    let other_config = load_cluster_config(&other.0.get_path("east")).unwrap();
+
+    // It has another certificate authority.
+    let result = site.fetch_other_site(&other_config);
+
+    let error = format!("{:#}", result.as_ref().err().unwrap());
+    assert!(SiteView::is_running(&result) && error.contains("certificate"), "{error}");
+    sites.kill_site("east");
+    assert!(!SiteView::is_running(&site.fetch_other_site(&other_config)));
+}
+
+#[test]
 fn confirms_a_revocation_only_once_a_promotion_would_keep_it() {
     let sites = Sites::start(1);
     let run = |arguments: &str| sites.0.run_command(arguments);
