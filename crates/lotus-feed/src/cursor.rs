@@ -127,6 +127,11 @@ impl Cursor {
             && (self.stream.get_live().is_none() || needs_current_day && !self.channel.is_current())
     }
 
+    /// Gives up the task, whose result counts against the reader's account until the next read.
+    pub fn release_task(&mut self) {
+        self.ticket = None;
+    }
+
     pub fn is_awaiting_task(&self) -> bool {
         self.ticket.as_ref().is_some_and(|ticket| matches!(ticket.get_output(), Ok(None)))
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 const RING_CAPACITY: usize = 4096;
 
-struct Fixture {
+pub(crate) struct Fixture {
     harness: Harness,
     server: Rc<FeedServer>,
     requests: Consumer<CaptureRequest>,
@@ -27,7 +27,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let flags = crate::FeedFlags::new(1, std::task::Waker::noop().clone());
         let (_, items) = FeedQueue::new(1, flags.signal.clone());
         let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
@@ -67,7 +67,7 @@ impl Fixture {
     }
 
     /// Starts to publish the firm's copies at `next_number`, and returns a cursor at the first.
-    fn start_copies(&self, firm: FirmId, next_number: u64) -> Cursor {
+    pub fn start_copies(&self, firm: FirmId, next_number: u64) -> Cursor {
         self.publish_item(FeedItem::CopyNumbering(
             firm,
             Numbering { next_number, ..Numbering::default() },

@@ -158,6 +158,7 @@ impl LineSender {
 
     fn skip_backlog(&mut self, now: Time) {
         self.backlog_start_time = None;
+        self.cursor.release_task();
         if let Some(session) = self.cursor.find_session(0) {
             if ![0, session.name.day].contains(&self.day)
                 && let Some(ended_session) = self.cursor.find_session(self.day)
@@ -184,6 +185,18 @@ impl LineSender {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn releases_the_task_of_a_backlog_that_it_skips() {
+        let fixture = crate::tests::Fixture::new();
+        let mut sender = LineSender::new(fixture.start_copies(lotus_types::FirmId(1), 3));
+        sender.cursor.request_history(None);
+        assert!(sender.cursor.is_awaiting_task());
+
+        sender.skip_backlog(Time::ZERO);
+
+        assert!(!sender.cursor.is_awaiting_task());
+    }
 
     #[test]
     fn keeps_the_lines_on_different_nodes_while_two_are_unsuspected() {
