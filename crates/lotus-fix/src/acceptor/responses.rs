@@ -600,8 +600,16 @@ pub(super) fn write_business_reject(
     reason_code: u32,
     explanation: impl Display,
 ) {
+    // The `ClOrdID` of a status request is that of an order, which a member retries after 0 or 4.
+    let name = match (request.kind, request.original_client_order_id) {
+        (RequestKind::Status, id) if matches!(reason_code, 0 | 4) => {
+            let is_distinct = !id.is_empty() && id != request.client_order_id;
+            if is_distinct { request.original_client_order_id.as_str() } else { "[N/A]" }
+        }
+        _ => request.client_order_id.as_str(),
+    };
     writer.put_value(tag::REF_SEQ_NUM, request.message_number);
     writer.put_text(tag::REF_MSG_TYPE, get_message_type(request.kind));
-    writer.put_text(tag::BUSINESS_REJECT_REF_ID, request.client_order_id.as_str());
+    writer.put_text(tag::BUSINESS_REJECT_REF_ID, name);
     writer.put_value(tag::BUSINESS_REJECT_REASON, reason_code).put_explanation(explanation);
 }

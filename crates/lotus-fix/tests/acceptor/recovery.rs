@@ -779,3 +779,21 @@ fn continues_in_the_last_surviving_generation_however_many_are_lost() {
 
     assert_eq!(actual, Some(1010), "the session continues too early");
 }
+
+#[test]
+fn names_no_order_in_the_refusal_of_a_status_request() {
+    for (own_id, expected) in [("|790=s", "s"), ("|790=a", "[N/A]"), ("", "[N/A]")] {
+        let mut gateway = Gateway::start_with_confirmed_order();
+        gateway.log_on("34=6|52=20270115-08:00:00.002");
+        gateway.complete_replay(1);
+        gateway.resend("35=4|34=3|123=Y|36=4");
+        gateway.take_messages();
+
+        gateway.resend(&format!("35=H|34=4|11=a|55=AAPL|54=1{own_id}"));
+        gateway.resend_later_message(&format!("35=H|34=5|11=a|55=AAPL|54=1{own_id}"));
+
+        let fields = format!("35=j|372=H|379={expected}");
+        gateway
+            .expect_messages(&[&format!("{fields}|45=4|380=0"), &format!("{fields}|45=5|380=4")]);
+    }
+}
