@@ -1,7 +1,9 @@
-# Open: `upgrade_converts_data_without_majority`
+# Two of five nodes converted their data directories
+
+Status: fixed
 
 - **Found by:** the independent test of the operations area.
-- **Symptom:** Two of five nodes convert their data directories to 0.4.0 although a majority never ran it at once, so 0.3.0 cannot start them again.
-- **Cause:** wait_for_majority (crates/lotus/src/commands/node/upgrade.rs) only ever extends `upgraded_nodes`, so it counts a peer that has stopped or gone back. Node 2 then follows through UpgradeEvidence.
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/operations/upgrade_converts_data_without_majority.py`, which is expected to fail.
+- **Symptom:** nodes 0 and 1 started the new release, node 1 stopped, and node 2 started. Nodes 0 and 2 converted their directories, so 0.3.0 could not start them again.
+- **Cause:** `wait_for_majority` counted every peer that had ever connected.
+- **Fix:** it counts the peers that have a link now and are not suspected. One that leaves the wait first connects again as a running node.
+- **Test:** `counts_no_upgraded_node_that_has_stopped_again`.

@@ -16,7 +16,8 @@ Status: open until the finalization, before which no fix exists. `tests/known-is
   `write-files` keeps it. It checks every venue, because a restore or a promotion hides which release created one. The login stays valid until the operator has decided, so the
   reproduction, which only starts the nodes, is replaced by `finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade`.
 - **Through a standby site:** a tester avoided that refusal with `standby create`, which writes a row for every record, and a switchover. Until the finalization that command now makes the
-  same check. For a site that an earlier release has created, `finalize` also checks the other site's directory, if that is on the same machine and names no creating release.
+  same check. For a site that an earlier release has created, `finalize` also checks the other site's directory, if that names no creating release. If it is on another machine or lost, nothing here can
+  show a deleted row, and `finalize` asks for `--deleted-rows-are-revoked`.
   A restore already locks each login that the original logins file lacks, or needs `--unconfirmed-logins`.
 - **No fix exists before the finalization:** in one run, 0.1.0 replaces a login's secret and the operator deletes its row. In the other, `add-login` of 0.1.0 stores the same record and never writes a row. Both
   pass through 0.3.0 and 0.4.0, which keep the login active, and then start a rolling upgrade. Every node and directory has the same bytes. The first run must refuse the login. The second must

@@ -1,8 +1,13 @@
-# A restriction from 0.3.0 covers less after the upgrade
+# A restriction from 0.3.0 covered less after the upgrade
+
+Status: fixed
 
 - **Found by:** a review of the known issues of 0.4.0.
-- **Symptom:** A `halt --all` or kill switch from 0.3.0 covers later listings and returning partitions only if it is repeated. A firm's old limits keep all seven values.
-- **Cause:** Release 0.3.0 stored these only in the partitions' logs, and the upgrade writes no record of them to the control group.
-- **Fix:** Open. A leader could turn the instruments that are marked as halted with all into a restriction. But that mark is the same after a halt that is in force, and after a `resume --all` that this partition has
-  missed, because 0.3.0 logged no order of the two. A restriction is copied to every partition, so in the second case the upgrade would halt a trading venue. Only the operator knows, and the upgrade's steps ask for that.
-- **Test:** `known_issue_upgrade_weakens_restrictions`, which is expected to fail.
+- **Symptom:** an instrument that was listed during a `halt --all` from 0.3.0 traded. Such a halt or kill switch also did not reach a partition that had missed it.
+- **Cause:** release 0.3.0 stored these only in the partitions' logs, and the upgrade writes no record of them to the control group.
+- **What failed:** converting the partitions' marks. A mark is the same for a halt in force and for a `resume --all` that the partition has missed, so the upgrade could halt a trading venue.
+  Where all partitions agree, a recorded halt would still stop the instruments that were resumed by name.
+- **Fix:** the operator decides before anything depends on it. A new listing is refused while a partition has such a halt, and `upgrade finalize` also while one has such a kill switch.
+  The error names the commands that repeat and release it. The first check needs no version, so it also covers a restored backup.
+- **Cost:** a listing reads the market's status first.
+- **Test:** `lists_and_finalizes_only_once_the_restrictions_of_format_3_are_repeated_or_released`.

@@ -15,6 +15,7 @@ mod incomplete_days;
 mod inspection;
 mod interrupt;
 mod journals;
+mod legacy_restrictions;
 mod local_cluster;
 mod market;
 mod members;
@@ -30,6 +31,7 @@ mod restart_lease;
 mod secrets;
 mod standby;
 mod status;
+mod stop_command;
 mod stream;
 mod threads;
 mod trades;
@@ -52,6 +54,7 @@ pub use inspection::{
 };
 pub use interrupt::Interrupt;
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
+pub use legacy_restrictions::check_legacy_restrictions;
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     DaysResponse, MarketResponse, MarketSubmission, execute_market_request, fetch_day_register,
@@ -78,7 +81,7 @@ pub use reference::{
     fetch_reference_version, is_new_firm, load_initial_records, prepare_settings_change,
     read_reference_records, record_sample_files, wait_for_reference_version,
 };
-pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
+pub use restart_lease::{LeaseRequest, PinRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};
 pub use standby::{
     PromotionOptions, PromotionResult, SiteView, check_other_site_ledgers,
@@ -90,6 +93,7 @@ pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, RelayedLink,
     ReplicaSummary, StatusResponse, has_working_disks,
 };
+pub use stop_command::{run_stop_command, unpin_restart_lease};
 pub use stream::{
     DayTotals, PartitionCursor, REPLAY_ERROR_PREFIX, StreamEvent, StreamPage, StreamReader,
 };

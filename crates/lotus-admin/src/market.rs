@@ -292,6 +292,7 @@ mod tests {
             pending_instrument_count: 0,
             unhalted_instrument_count: 1,
             is_venue_halted: false,
+            is_resuming_venue: false,
             cut_count: 0,
             interruptions: Vec::new(),
         }

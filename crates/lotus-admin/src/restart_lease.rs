@@ -3,6 +3,9 @@
 //! A command needs the lease of every node that answers. It renews them while it runs, which also
 //! restores the lease of a node that has restarted. Once they may have expired, it renews them no
 //! more, because another command can have stopped a node since.
+//!
+//! A node cannot check the lease when a signal stops it. So the lease does not expire during an
+//! operator's [shell command](crate::run_stop_command), which can send that signal at any later time.
 
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Result, bail};
@@ -25,25 +28,55 @@ pub struct LeaseRequest {
     is_held: bool,
 }
 
+/// The JSON body of `POST /restart-lease/pin`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PinRequest {
+    /// This command is about to run a shell command.
+    Pin(u64),
+    /// The shell command of this command, or of any, has ended. The lease then lasts as after a renewal.
+    Unpin(Option<u64>),
+}
+
 /// The command that holds one node's lease, and its expiry time.
 #[derive(Default)]
-pub struct RestartLease(Option<(u64, Instant)>);
+pub struct RestartLease {
+    holder: Option<(u64, Instant)>,
+    /// Whether the holder's shell command may be running.
+    is_pinned: bool,
+}
 
 impl RestartLease {
     /// Returns false, and changes nothing, if another command holds the lease.
     pub fn apply_request(&mut self, request: LeaseRequest, now: Instant) -> bool {
-        let is_free = self
-            .0
-            .is_none_or(|(holder, expiry_time)| holder == request.command_id || expiry_time <= now);
+        let is_holder = self.holder.is_some_and(|(holder, _)| holder == request.command_id);
+        let is_free = is_holder
+            || !self.is_pinned && self.holder.is_none_or(|(_, expiry_time)| expiry_time <= now);
         if is_free {
-            self.0 = request.is_held.then_some((request.command_id, now + LEASE_DURATION));
+            self.holder = request.is_held.then_some((request.command_id, now + LEASE_DURATION));
+            self.is_pinned &= request.is_held;
         }
         is_free
     }
 
     /// Returns whether the lease of `command_id` is valid at `now`.
     pub fn is_held_by(&self, command_id: u64, now: Instant) -> bool {
-        self.0.is_some_and(|(holder, expiry_time)| holder == command_id && now < expiry_time)
+        self.holder.is_some_and(|(holder, expiry_time)| holder == command_id && now < expiry_time)
+    }
+
+    /// Returns false, and changes nothing, if `request` pins a lease that its command does not hold.
+    pub fn apply_pin_request(&mut self, request: PinRequest, now: Instant) -> bool {
+        match (request, self.holder) {
+            (PinRequest::Pin(command_id), _) if !self.is_held_by(command_id, now) => return false,
+            (PinRequest::Pin(_), _) => self.is_pinned = true,
+            (PinRequest::Unpin(command_id), Some((holder, _)))
+                if self.is_pinned && command_id.is_none_or(|id| id == holder) =>
+            {
+                (self.is_pinned, self.holder) = (false, Some((holder, now + LEASE_DURATION)));
+            }
+            (PinRequest::Unpin(_), _) => {}
+        }
+        true
     }
 }
 
@@ -91,7 +124,12 @@ pub fn run_with_restart_lease<T>(
         send_request(false)?;
         // Two commands can each have got some of the leases.
         std::thread::sleep(Duration::from_millis(getrandom::u64()? % 500));
-        bail!("another rolling restart is running, or was interrupted within {LEASE_DURATION:?}")
+        crate::stop_command::unpin_ended_command(config);
+        bail!(
+            "another rolling restart is running, or was interrupted within {LEASE_DURATION:?}. If one \
+             was killed in its --command on another machine, and that can no longer stop a node, \
+             run `lotus admin rolling-restart --earlier-command-has-ended`"
+        )
     })?;
     let renew_leases =
         || expiry.renew_leases(SystemTime::now, || send_request(true).unwrap_or(false));
@@ -124,6 +162,23 @@ mod tests {
             let get_time = || SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
             assert_eq!(expiry.renew_leases(get_time, || is_granted), expected, "{seconds} s");
         }
+    }
+
+    #[test]
+    fn keeps_a_pinned_lease_until_its_shell_command_has_ended() {
+        let (mut lease, start) = (RestartLease::default(), Instant::now());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        let [first, second] = [1, 2].map(|command_id| LeaseRequest { command_id, is_held: true });
+        assert!(lease.apply_request(first, start));
+        assert!(!lease.apply_pin_request(PinRequest::Pin(2), start));
+        assert!(lease.apply_pin_request(PinRequest::Pin(1), start));
+
+        lease.apply_pin_request(PinRequest::Unpin(Some(2)), start);
+        assert!(!lease.apply_request(second, get_time(1000)));
+        lease.apply_pin_request(PinRequest::Unpin(None), get_time(1000));
+        assert!(!lease.apply_request(second, get_time(1009)));
+        assert!(lease.apply_request(second, get_time(1010)));
+        assert!(!lease.apply_pin_request(PinRequest::Pin(2), get_time(1020)));
     }
 
     #[test]

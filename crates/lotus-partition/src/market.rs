@@ -507,6 +507,7 @@ fn create_status(
         is_venue_halted: ledger
             .get_restrictions()
             .is_restricted(lotus_types::RestrictionScope::Venue),
+        is_resuming_venue: ledger.find_pending_resumption().is_some() || ledger.is_in_venue_pass(),
         cut_count: day.journal_cuts.len() as u32,
         interruptions: interruptions.collect(),
     }

@@ -92,6 +92,9 @@ pub struct MarketStatus {
     pub unhalted_instrument_count: usize,
     /// Whether a halt of all instruments is in force, which also applies to new listings.
     pub is_venue_halted: bool,
+    /// Whether its instruments have yet to follow the end of such a halt.
+    #[serde(default)]
+    pub is_resuming_venue: bool,
     /// The cuts of the journal so far.
     pub cut_count: u32,
     /// The instruments that are halted, reopening or in an extended auction.

@@ -124,6 +124,7 @@ pub fn commit_changes_since(
 ) -> Result<(u64, Vec<ReferenceRecord>)> {
     crate::standby::check_primary(config)?;
     check_login_firms(config, changes, timeout)?;
+    crate::legacy_restrictions::check_new_listings(config, changes)?;
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
     let (mut last_version, mut results, mut untried_nodes) = (0, Vec::new(), Vec::new());
     while let remaining @ [_, ..] = &changes[results.len()..] {

@@ -81,7 +81,7 @@ pub fn promote_site(
         "this site is already the primary and the other site answers, so nothing was changed"
     );
     if !options.accepts_divergence {
-        site.check_errors().context(
+        site.check_errors().and_then(|()| site.check_forgotten_errors()).context(
             "nothing was changed, because this site's history may differ from what members were \
              told; add --accept-divergence to promote it, or restore a backup",
         )?;

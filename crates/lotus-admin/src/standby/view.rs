@@ -66,6 +66,8 @@ pub struct SiteView {
     pub(super) has_stopped_replica: bool,
     /// Whether a node that has answered [does](SiteStatus::signs_with_old_secret).
     pub signs_with_old_secret: bool,
+    /// Whether a node that has answered [does](SiteStatus::logs_refusals).
+    logs_refusals: bool,
     partition_count: u16,
     trading_count: usize,
     has_reference_data: bool,
@@ -153,6 +155,7 @@ impl SiteView {
             waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
             has_stopped_replica: statuses.clone().any(|status| status.has_stopped_replica),
             signs_with_old_secret: statuses.clone().any(|status| status.signs_with_old_secret),
+            logs_refusals: statuses.clone().any(|status| status.logs_refusals),
             partition_count: config.partition_count,
             trading_count: statuses.clone().map(|status| status.trading_count).sum(),
             has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),
@@ -221,6 +224,18 @@ impl SiteView {
             if let Some(error) = &status.error {
                 bail!("partition {id} has stopped following, because {error}");
             }
+        }
+        Ok(())
+    }
+
+    /// Fails if a partition's leader cannot know whether an earlier one has stopped following.
+    pub(super) fn check_forgotten_errors(&self) -> Result<()> {
+        for (id, status) in self.partitions.iter().filter(|_| !self.logs_refusals) {
+            ensure!(
+                !status.site.is_following || status.lag_ms.is_some(),
+                "partition {id} has not reached the other site since its last election, and until \
+                 the upgrade is finalized it keeps no record of having stopped following"
+            );
         }
         Ok(())
     }

@@ -342,6 +342,13 @@ impl Sites {
         if self.link_repair_time == u64::MAX {
             self.resume_site(self.client_site)?;
         }
+        // The check runs only this site, whose restarted nodes need the other one's answer.
+        self.wait_until(|sites| {
+            let site = &mut sites.sites[sites.client_site];
+            let is_waiting = (0..site.nodes.len())
+                .any(|host| call_node(site, (host, None), Node::is_waiting_for_site) == Some(true));
+            (!is_waiting).then_some(()).ok_or("a node waits for the other site".into())
+        })?;
         let [first, second] = &mut self.sites;
         let (site, other) = if self.client_site == 0 { (first, second) } else { (second, first) };
         site.has_poisoned_commands |= other.has_poisoned_commands;

@@ -356,6 +356,26 @@ fn restarts_no_node_while_another_command_restarts_one() {
     assert!(output.contains("--command failed for node 1"), "{output}");
 }
 
+/// The shell outlives its rolling restart, which therefore renews no lease, as in a suspension.
+#[test]
+fn restarts_no_node_while_the_shell_command_of_a_killed_rolling_restart_can_stop_one() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    let mut command = create_command("admin rolling-restart --dir . --node 0 --command");
+    command.arg("kill -KILL $PPID; read line").current_dir(venue.directory.path());
+    let mut first = command.stdin(Stdio::piped()).spawn().unwrap();
+    let shell_input = first.stdin.take();
+    assert_eq!(first.wait().unwrap().code(), None, "the shell has not run");
+
+    let second = "admin rolling-restart --node 1 --command false";
+    let output = venue.run_operator_command(&format!("{second} --timeout 12"), 1);
+
+    assert!(output.contains("another rolling restart"), "{output}");
+    drop(shell_input);
+    let output = venue.run_operator_command(second, 1);
+    assert!(output.contains("--command failed for node 1"), "{output}");
+}
+
 #[test]
 fn stops_waiting_to_remove_a_node_that_another_command_undrains() {
     let venue = Venue::start();

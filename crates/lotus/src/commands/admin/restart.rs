@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Only this node; repeatable. The default is every node that runs
     #[arg(long = "node", value_name = "N")]
     nodes: Vec<u16>,
+    /// Confirm that the --command of a killed rolling restart can no longer stop a node
+    #[arg(long)]
+    earlier_command_has_ended: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -51,7 +54,10 @@ enum Stage {
     AfterStart,
 }
 
-pub fn run(Arguments { nodes, options }: Arguments) -> Result<()> {
+pub fn run(Arguments { nodes, earlier_command_has_ended, options }: Arguments) -> Result<()> {
+    if earlier_command_has_ended {
+        lotus_admin::unpin_restart_lease(&open_cluster(&options.directory)?.config)?;
+    }
     restart_cluster(&options, &nodes)
 }
 
@@ -219,7 +225,9 @@ fn restart_node(
         let client = AdminClient::for_cluster(config, node.admin_address);
         return Ok(client.post_json::<Option<bool>>("/restart", &command_id)?.unwrap_or(true));
     };
-    run_node_command("--command", command, node).map(|()| true)
+    lotus_admin::run_stop_command(config, command_id, || {
+        run_node_command("--command", command, node)
+    })
 }
 
 /// Runs the shell `command` of `option` for `node`.

@@ -5,7 +5,7 @@ use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{
     ClusterStatus, Directory, FenceTerms, NodeAdministration, check_missing_rows,
-    find_other_directory, load_cluster_config,
+    find_other_directory, load_cluster_config, read_first_site_record,
 };
 use lotus_config::ClusterConfig;
 use lotus_ledger::RULES_VERSION;
@@ -36,6 +36,10 @@ pub enum Command {
         /// How long to wait until every replica has applied its log, and then for the new rules
         #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
         timeout_seconds: u64,
+        /// Confirm that no login or instrument whose row was deleted under 0.1.0 is active. The command
+        /// asks for it if the files of the venue's first site are not on this machine
+        #[arg(long = "deleted-rows-are-revoked")]
+        are_rows_checked: bool,
     },
 }
 
@@ -93,13 +97,24 @@ fn check_ledgers(status: &ClusterStatus, start: &ClusterStatus) -> Result<()> {
 
 /// Checks the files of this site, and those of the other if they may stem from 0.1.0: an earlier release
 /// has given a standby site a row for every record.
-fn check_rows(config: &ClusterConfig) -> Result<()> {
+fn check_rows(config: &ClusterConfig, are_rows_checked: bool) -> Result<()> {
     let directory = Directory::fetch_with_logins(config)?;
-    let other_config = find_other_directory(config).and_then(|path| load_cluster_config(&path));
-    let other_config = other_config.ok().filter(|other| other.creating_release.is_none());
-    std::iter::once(config)
-        .chain(&other_config)
-        .try_for_each(|it| check_missing_rows(it, &directory))
+    check_missing_rows(config, &directory)?;
+    match find_other_directory(config).and_then(|path| load_cluster_config(&path)) {
+        Ok(other) if other.creating_release.is_none() => check_missing_rows(&other, &directory),
+        Err(_) if !are_rows_checked && has_unchecked_rows(config)? => bail!(
+            "release 0.4.0 has given this site's files a row for every login and instrument, and the \
+             first site's files are not on this machine. If the venue has ever run 0.1.0, revoke or \
+             delist what you deleted from the files then. Add --deleted-rows-are-revoked"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether the site was created as a standby site by a release that did not check the rows.
+fn has_unchecked_rows(config: &ClusterConfig) -> Result<bool> {
+    let is_earlier = config.creating_release.as_deref().is_none_or(|it| it.starts_with("0.4."));
+    Ok(is_earlier && read_first_site_record(config)?.is_some())
 }
 
 fn check_completion(status: &ClusterStatus) -> Result<()> {
@@ -121,8 +136,8 @@ fn check_completion(status: &ClusterStatus) -> Result<()> {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Status { directory } => print_versions(&open_cluster(&directory)?.status),
-        Command::Finalize { directory, timeout_seconds } => {
-            finalize_upgrade(open_cluster(&directory)?, timeout_seconds)
+        Command::Finalize { directory, timeout_seconds, are_rows_checked } => {
+            finalize_upgrade(open_cluster(&directory)?, timeout_seconds, are_rows_checked)
         }
     }
 }
@@ -166,11 +181,16 @@ fn wait_for_ledgers(cluster: &mut NodeAdministration, timeout_seconds: u64) -> R
     })
 }
 
-fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Result<()> {
+fn finalize_upgrade(
+    mut cluster: NodeAdministration,
+    timeout_seconds: u64,
+    are_rows_checked: bool,
+) -> Result<()> {
     if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
         // A standby site copies its records from the primary site, which is finalized first.
-        if cluster.status.find_site_role() != Some(SiteRole::Standby) {
-            check_rows(&cluster.config).context("nothing was changed")?;
+        let is_primary = cluster.status.find_site_role() != Some(SiteRole::Standby);
+        if is_primary {
+            check_rows(&cluster.config, are_rows_checked).context("nothing was changed")?;
         }
         // A rolling restart could be installing the previous release again.
         let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
@@ -179,6 +199,10 @@ fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Re
             check_releases(&cluster.status)
                 .and_then(|()| lotus_admin::check_other_site_version(&config, MAX_CLUSTER_VERSION))
                 .and_then(|()| wait_for_ledgers(&mut cluster, timeout_seconds))
+                .and_then(|()| match is_primary {
+                    true => lotus_admin::check_legacy_restrictions(&config, timeout),
+                    false => Ok(()),
+                })
                 .map_err(|error| error.context("nothing was changed"))?;
             FenceTerms::update_files(&config, &cluster.status, &[])?;
             cluster.finalize_version(MAX_CLUSTER_VERSION)

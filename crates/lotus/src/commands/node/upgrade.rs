@@ -14,7 +14,6 @@ use lotus_runtime::SupervisorOptions;
 use lotus_transport::{Cluster, PeerHandler, RemovalProbe, Service};
 use lotus_types::NodeId;
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::rc::Rc;
@@ -86,7 +85,6 @@ pub fn wait_for_majority(
         (Rc::new(UpgradeEvidence::default()), RemovalProbe::default());
     peers.register(Service::Control, evidence.clone());
     let mut is_removed = false;
-    let mut upgraded_nodes = BTreeSet::from([NodeId(node_id)]);
     let mut warning_time = Instant::now();
     while interrupt.check().is_ok() {
         driver.run_iteration().context("cannot poll for I/O")?;
@@ -94,11 +92,13 @@ pub fn wait_for_majority(
             bail!("node {node_id} stopped: {reason}");
         }
         let placement = peers.get_placement();
-        upgraded_nodes
-            .extend(peers.iterate_remote_nodes().filter(|&node| peers.get_link(node).is_some()));
+        // A peer that has stopped since it connected may run the previous release again.
+        let is_upgraded = |&id: &u16| {
+            id == node_id || peers.get_link(NodeId(id)).is_some() && !peers.is_suspected(NodeId(id))
+        };
         let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
         let (upgraded, missing): (Vec<_>, Vec<_>) =
-            members.map(|node| node.0).partition(|&id| upgraded_nodes.contains(&NodeId(id)));
+            members.map(|node| node.0).partition(is_upgraded);
         is_removed = removal_probe.poll_removal(&peers);
         if is_removed {
             tracing::warn!("stopping, because this node was removed from the cluster");

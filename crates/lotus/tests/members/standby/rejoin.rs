@@ -140,8 +140,7 @@ fn refuses_more_replicas_than_the_standby_site_can_hold() {
     sites.0.assert_failure("admin set replicas=5 --dir east", 1, "other site");
 }
 
-#[test]
-fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_together() {
+fn start_unfinalized_sites() -> Sites {
     let workspace = Workspace::new();
     let reserved = Vec::from_iter((0..3).map(|_| lotus_admin::reserve_addresses().unwrap()));
     let addresses = Vec::from_iter(reserved.iter().map(|(addresses, _)| *addresses));
@@ -159,6 +158,25 @@ fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_togeth
     sites.edit_cluster_file("east", &new, &old);
     sites.0.run_command("up --dir east --detach");
     sites.start_standby();
+    sites
+}
+
+#[test]
+fn asks_before_it_promotes_a_restarted_site_that_logs_no_refusal() {
+    let sites = start_unfinalized_sites();
+    sites.wait_until_synchronized("west");
+    ["east", "west"].into_iter().for_each(|name| sites.kill_site(name));
+    sites.0.run_command("up --dir west --detach");
+    let promotion = "standby promote --dir west --primary-is-stopped";
+
+    sites.0.assert_failure(promotion, 1, "--accept-divergence");
+
+    sites.0.run_command(&format!("{promotion} --accept-divergence"));
+}
+
+#[test]
+fn gives_a_new_standby_site_the_version_of_the_primary_and_finalizes_both_together() {
+    let sites = start_unfinalized_sites();
     let config = load_cluster_config(&sites.0.get_path("west")).unwrap();
     let fetch_version = || ClusterStatus::fetch(&config, TIMEOUT).get_cluster_version();
     assert_eq!(fetch_version(), Some(MIN_CLUSTER_VERSION));

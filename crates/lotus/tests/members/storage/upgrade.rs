@@ -111,14 +111,26 @@ fn replays_the_history_of_format_3_and_releases_its_halts_and_kill_switches() {
 
 /// The history ends with a halt of all instruments in force, which only its partitions know.
 #[test]
-#[should_panic(expected = "accepted")]
-fn known_issue_upgrade_weakens_restrictions() {
+fn lists_and_finalizes_only_once_the_restrictions_of_format_3_are_repeated_or_released() {
     let venue = Venue::open(extract_cluster("crates/lotus/tests/histories/format-3.tar.gz"));
+    let listing = "admin list-instrument LATER --tick-size 0.01 --lot-size 1";
+    let assert_refusal = |expected: &str| {
+        let text = venue.run_operator_command("admin upgrade finalize", 1);
+        assert!(text.contains(expected), "{text}");
+    };
     venue.assert_output(&format!("order new buy HALT 1 99 --session 1 {RETRIES}"), 3, "halted");
+    venue.run_operator_command("admin write-files", 0);
 
-    venue.run_command("admin list-instrument LATER --tick-size 0.01 --lot-size 1", 0);
+    venue.assert_output(listing, 1, "halt --all");
+    venue.run_command("admin list-instrument AAPL --tick-size 0.01 --lot-size 1", 0);
+    assert_refusal("halt --all");
+    venue.run_command("admin halt --all", 0);
+    venue.run_command(listing, 0);
 
-    venue.run_command(&format!("order new buy LATER 1 99 --session 1 {RETRIES}"), 3);
+    venue.assert_output(&format!("order new buy LATER 1 99 --session 1 {RETRIES}"), 3, "halted");
+    assert_refusal("kill-switch engage 3");
+    venue.run_command("admin kill-switch engage 3", 0);
+    venue.run_operator_command("admin upgrade finalize", 0);
 }
 
 /// `journal/format-4.md` lists what the log contains.
@@ -169,6 +181,48 @@ fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
     });
     cluster.stop().unwrap();
     assert!(read_files() == expected, "the node changed its data directory");
+}
+
+/// Makes the stopped node's data directory look like one that release 0.3.0 has opened last.
+fn lower_manifest_version(data_directory: &Path) {
+    let is_manifest = |path: &&std::path::PathBuf| path.to_string_lossy().contains("/manifest");
+    for path in list_files(data_directory).iter().filter(is_manifest) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[8] = 3;
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes[..60]) as u32;
+        bytes[60..64].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn counts_no_upgraded_node_that_has_stopped_again() {
+    let workspace = Workspace::new();
+    workspace.run_command("up --dir five --detach --nodes 5 --partitions 1");
+    workspace.run_command("down --dir five");
+    let cluster = LocalCluster::open(&workspace.get_path("five")).unwrap().with_executable(LOTUS);
+    for node in cluster.get_node_ids() {
+        lower_manifest_version(&cluster.get_config().nodes[usize::from(node)].data_directory);
+        fs::write(cluster.get_log_file(node), "").unwrap();
+    }
+    let read_log = |node| fs::read_to_string(cluster.get_log_file(node)).unwrap();
+    let wait_for_log = |node, expected: &str| {
+        retry_until_ok(|| {
+            Some(read_log(node)).filter(|it| !it.contains(expected)).map_or(Ok(()), Err)
+        })
+    };
+    [0, 1].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    wait_for_log(0, "link is up peer=1");
+    cluster.stop_nodes(&[1]).unwrap();
+    wait_for_log(0, "link is down peer=1");
+
+    cluster.start_node(2).unwrap();
+
+    wait_for_log(0, "link is up peer=2");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(!read_log(0).contains("started node 0"), "two of five nodes have started");
+    cluster.start_node(3).unwrap();
+    [0, 2, 3].into_iter().for_each(|node| wait_for_log(node, &format!("started node {node}")));
 }
 
 /// Upgrades the cluster, adds `count` nodes to zone 0, and stops node 0, which then gets its old
@@ -375,6 +429,7 @@ fn finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade() {
     let path = venue.directory.path().join("logins.csv");
     let rows = fs::read(&path).unwrap();
     venue.run_command("admin keep-login 3", 0);
+    venue.run_operator_command("admin resume --all", 0);
     fs::write(path, rows).unwrap();
 
     let text = venue.run_operator_command("admin upgrade finalize", 1);
@@ -397,6 +452,7 @@ fn finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_ro
     let (path, standby) = (venue.directory.path().join("logins.csv"), Workspace::new());
     let (rows, east) = (fs::read(&path).unwrap(), venue.directory.path().display());
     venue.run_command("admin keep-login 3", 0);
+    venue.run_operator_command("admin resume --all", 0);
     venue.run_operator_command("admin write-files", 0);
     standby.run_command(&format!("standby create --from {east} --dir west"));
     fs::write(path, rows).unwrap();
@@ -404,6 +460,13 @@ fn finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_ro
     standby.run_command("standby switchover --dir west");
 
     standby.assert_failure("admin upgrade finalize --dir west", 1, "session 3");
+    let (link, file) =
+        (standby.get_path("west/other-site.json"), standby.get_path("west/cluster.toml"));
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(file, text.replace(env!("CARGO_PKG_VERSION"), "0.4.0")).unwrap();
+    fs::rename(&link, link.with_extension("away")).unwrap();
+    standby.assert_failure("admin upgrade finalize --dir west", 1, "--deleted-rows-are-revoked");
+    fs::rename(link.with_extension("away"), link).unwrap();
 
     venue.run_operator_command("admin write-files", 0);
     standby.run_command("admin upgrade finalize --dir west");

@@ -1,7 +1,7 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
 //! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`,
-//! `GET /secrets`, `POST /cluster-version` and `POST /restart-lease`.
+//! `GET /secrets`, `POST /cluster-version`, `POST /restart-lease` and `POST /restart-lease/pin`.
 
 use super::disk_monitor::{create_probe_file, write_probe};
 use super::{Answer, Api, ApiError};
@@ -9,7 +9,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use lotus_admin::{LeaseRequest, NodeSecrets, SecretReport, convert_node, merge_nodes};
+use lotus_admin::{LeaseRequest, NodeSecrets, PinRequest, SecretReport, convert_node, merge_nodes};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
 use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
 use lotus_transport::NodeState;
@@ -32,6 +32,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/disk-probe", post(probe_disk))
         .route("/restart", get(check_restart).post(restart_node))
         .route("/restart-lease", post(update_restart_lease))
+        .route("/restart-lease/pin", post(pin_restart_lease))
         .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
 }
@@ -198,6 +199,15 @@ async fn restart_node(
         has_lease
     };
     api.execute(restart).await.map(Json)
+}
+
+async fn pin_restart_lease(
+    State(api): State<Api>,
+    Json(request): Json<PinRequest>,
+) -> Answer<bool> {
+    api.execute(move |running| running.restart_lease.apply_pin_request(request, Instant::now()))
+        .await
+        .map(Json)
 }
 
 async fn update_restart_lease(

@@ -1,1 +1,0 @@
-../../admitted/support/clock_offset.c
