@@ -6,4 +6,4 @@ Status: fixed
 - **Symptom.** The day's trade file listed a trade, and `break-trade` said that the day had no such trade.
 - **Cause.** The search forgot its trade at a generation, whose ITCH session has no match number for it.
 - **Fix.** The command says that the trade stands, and why it cannot be broken. Breaking it in the native feed alone would leave ITCH readers with another volume.
-- **Test.** `explains_why_a_trade_from_before_a_restore_cannot_be_broken`.
+- **Test.** It was removed when [the break became possible](trade_before_restore_cannot_be_broken.md).

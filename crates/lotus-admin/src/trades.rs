@@ -92,7 +92,7 @@ pub enum BreakResponse {
     Broken(Vec<BreakParty>),
     /// The current day has no such trade.
     Missing,
-    /// The trade precedes a restore or a forced recovery.
+    /// Before rules version 5: the trade precedes a restore or a forced recovery.
     BeforeGeneration,
     /// The break needs a part of the day that is neither retained nor in the leader's archive directory.
     Expired,
@@ -132,8 +132,8 @@ pub fn break_trade(
         }
         BreakResponse::BeforeGeneration => bail!(
             "{symbol}#{trade_sequence} stands and cannot be broken, because it precedes a restore or \
-             forced recovery of partition {partition}, which ended its ITCH session; correct it with \
-             its two firms, as you would a trade of an earlier day"
+             forced recovery of partition {partition}, and the upgrade is not finalized; run \
+             `lotus admin upgrade finalize` first"
         ),
         BreakResponse::Expired => bail!(
             "{symbol}#{trade_sequence}, or the price before it, is in a part of the day that has \

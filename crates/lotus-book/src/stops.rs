@@ -25,6 +25,20 @@ impl StopTrigger {
         Self { ranks, last_sequence }
     }
 
+    /// Deselects the stops that trades in the range `prices` do not reach.
+    pub fn restrict_prices(&mut self, prices: &RangeInclusive<Price>) {
+        let reached = Self::new(prices, self.last_sequence).ranks;
+        self.ranks
+            .iter_mut()
+            .zip(reached)
+            .for_each(|(it, reached)| it.end = it.end.min(reached.end));
+    }
+
+    /// Returns the book's last event at its creation.
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.last_sequence
+    }
+
     /// Returns whether [`Book::find_triggered_stop`] has found that none of its stops is left.
     pub fn is_exhausted(&self) -> bool {
         self.ranks.iter().all(Range::is_empty)

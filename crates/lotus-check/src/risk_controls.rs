@@ -301,8 +301,7 @@ impl JournalModel {
                 let has_excess = orders.iter().any(|order| exceeds_limit(order, price));
                 has_excess.then_some("an order exceeds max_order_notional at the auction price")
             }
-            // After four rises of the price, an uncross cancels without valuing.
-            BookControl::CancelOffer(session, order_id) if self.risk.uncovered_prices.len() < 4 => {
+            BookControl::CancelOffer(session, order_id) => {
                 let price = book.find_uncross_price(self.day.market_phase);
                 let order = book.get_order(session, order_id).zip(price);
                 let is_due = order.is_some_and(|(order, price)| exceeds_limit(&order, price));

@@ -180,10 +180,14 @@ pub struct Ledger {
     reserved_id_users: std::collections::BTreeSet<(SessionId, InstrumentIndex)>,
     #[serde(skip)]
     stop_cascade: Option<stops::StopCascade>,
+    /// Those of `stop_cascade`, once it has a trade. The next cascade reuses the memory.
+    #[serde(skip)]
+    cascade_trade_counts: stops::TradeCounts,
     /// The triggered stops that a volatility auction has kept from their activation.
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
-    interrupted_cascades: std::collections::BTreeMap<InstrumentIndex, Vec<lotus_book::StopTrigger>>,
+    interrupted_cascades:
+        std::collections::BTreeMap<InstrumentIndex, Vec<stops::InterruptedCascade>>,
     /// The highest log time that has returned to an earlier one.
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]

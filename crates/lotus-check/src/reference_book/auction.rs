@@ -63,6 +63,8 @@ impl ReferenceBook {
                 (self.operator_price, self.anchor) = (Some(price), None);
             }
             BookControl::BreakTrade { change, keeps_anchor } => {
+                (self.interrupted_stops.values_mut())
+                    .for_each(|trades| trades.retain(|&it| it != change.trade_sequence));
                 (self.last_price, self.operator_price, self.anchor) = (
                     change.last_price,
                     change.reference_price,
@@ -137,7 +139,7 @@ impl ReferenceBook {
             return;
         }
         self.mark_interrupted_stops(phase);
-        self.traded_prices = None;
+        self.recent_trades.clear();
         if let Some(auction) = self.find_ending_auction(phase) {
             self.uncross(auction);
             let mut orders =

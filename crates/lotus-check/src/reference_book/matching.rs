@@ -275,8 +275,7 @@ impl ReferenceBook {
         liquidity: Liquidity,
     ) -> Option<(SessionId, ReportKind)> {
         (self.last_price, self.operator_price) = (Some(price), None);
-        let (low, high) = self.traded_prices.unwrap_or((price, price));
-        self.traded_prices = Some((low.min(price), high.max(price)));
+        self.recent_trades.push((self.get_next_sequence(), price));
         order.open_quantity.0 -= quantity.0;
         order.displayed_quantity.0 = order.displayed_quantity.0.saturating_sub(quantity.0);
         order.executed_quantity.0 += quantity.0;

@@ -135,10 +135,11 @@ pub struct ReferenceBook {
     /// The stops before their trigger and the auction-only orders. A market order has the price 0.
     waiting_orders: FxHashMap<(SessionId, OrderId), ReferenceOrder>,
     business_date: BusinessDate,
-    /// The lowest and the highest trade since the last request or change of phase.
-    traded_prices: Option<(Price, Price)>,
-    /// The references of the stops that were triggered when a volatility auction started.
-    interrupted_stops: std::collections::BTreeSet<Sequence>,
+    /// The trades since the last request or change of phase.
+    recent_trades: Vec<(Sequence, Price)>,
+    /// By reference, the stops that were triggered when a volatility auction started, each with the
+    /// unbroken trades that have reached it.
+    interrupted_stops: std::collections::BTreeMap<Sequence, Vec<Sequence>>,
     /// Events of the current operation.
     events: Vec<ReferenceEvent>,
 }
@@ -162,7 +163,7 @@ impl ReferenceBook {
             locations: FxHashMap::default(),
             waiting_orders: FxHashMap::default(),
             business_date: BusinessDate::NONE,
-            traded_prices: None,
+            recent_trades: Vec::new(),
             interrupted_stops: Default::default(),
             events: Vec::new(),
         }

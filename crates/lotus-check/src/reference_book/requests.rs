@@ -31,7 +31,7 @@ impl ReferenceBook {
         requires_new_id: bool,
     ) -> Result<&[ReferenceEvent], RejectReason> {
         self.events.clear();
-        self.traded_prices = None;
+        self.recent_trades.clear();
         if !action.is_cancel() {
             require(self.phase != TradingPhase::Halted, RejectReason::Halted)?;
             require(self.phase != TradingPhase::Closed, RejectReason::Closed)?;

@@ -2,8 +2,8 @@
 
 use super::{ReferenceBook, ReferenceOrder};
 use lotus_types::{
-    Action, CancelReason, FeedEvent, OrderId, Price, ReportKind, SessionId, Side, Timestamp,
-    TradingPhase,
+    Action, CancelReason, FeedEvent, OrderId, Price, ReportKind, Sequence, SessionId, Side,
+    Timestamp, TradingPhase,
 };
 
 impl ReferenceBook {
@@ -13,23 +13,31 @@ impl ReferenceBook {
     }
 
     fn iterate_triggered_stops(&self) -> impl Iterator<Item = &ReferenceOrder> {
-        let is_reached = |stop: &ReferenceOrder, (low, high)| match stop.side {
-            Side::Buy => stop.options.terms.stop_price <= high,
-            Side::Sell => stop.options.terms.stop_price >= low,
-        };
-        self.waiting_orders.values().filter(move |stop| {
+        self.waiting_orders.values().filter(|stop| {
             self.phase == TradingPhase::Continuous
-                && stop.options.terms.is_stop()
-                && (self.traded_prices.is_some_and(|prices| is_reached(stop, prices))
-                    || self.interrupted_stops.contains(&stop.reference))
+                && (self.iterate_triggers(stop).next().is_some()
+                    || self.interrupted_stops.get(&stop.reference).is_some_and(|it| !it.is_empty()))
+        })
+    }
+
+    /// Iterates over the recent trades that have reached `order`, if it is a stop.
+    fn iterate_triggers(&self, order: &ReferenceOrder) -> impl Iterator<Item = Sequence> {
+        let (side, terms) = (order.side, order.options.terms);
+        let trades = self.recent_trades.iter().take_while(move |_| terms.is_stop());
+        trades.filter_map(move |&(sequence, price)| match side {
+            Side::Buy => (terms.stop_price <= price).then_some(sequence),
+            Side::Sell => (terms.stop_price >= price).then_some(sequence),
         })
     }
 
     /// Must precede a change to `phase`.
     pub(super) fn mark_interrupted_stops(&mut self, phase: TradingPhase) {
         if phase == TradingPhase::VolatilityAuction && self.rules_version >= 5 {
-            self.interrupted_stops =
-                self.iterate_triggered_stops().map(|it| it.reference).collect();
+            let add_triggers = |stop: &ReferenceOrder| {
+                let earlier = self.interrupted_stops.get(&stop.reference).into_iter().flatten();
+                (stop.reference, earlier.copied().chain(self.iterate_triggers(stop)).collect())
+            };
+            self.interrupted_stops = self.iterate_triggered_stops().map(add_triggers).collect();
         }
     }
 

@@ -178,8 +178,11 @@ impl Ledger {
         });
         let (change, keeps_anchor) = (command.change, !is_broken_anchor);
         // The generation's ITCH session has no match number for a trade that precedes it.
-        let itch_state = (!self.breaks.original_sequences.is_empty())
-            .then(|| (self.itch.message_count, self.itch.recorder.take()));
+        let precedes_generation = !self.breaks.original_sequences.is_empty()
+            || self.rules_version >= 5
+                && change.trade_sequence.0 <= self.generations.get_current_number();
+        let itch_state =
+            precedes_generation.then(|| (self.itch.message_count, self.itch.recorder.take()));
         self.apply_control(instrument, BookControl::BreakTrade { change, keeps_anchor }, step)?;
         if let Some(cross) = cross {
             let quantity = command.sides[0].execution.quantity;
@@ -192,6 +195,9 @@ impl Ledger {
             (self.itch.message_count, *self.itch.recorder) = state;
             // An `ItchFollower` would translate the feed message of the omitted break.
             self.itch.revision += 1;
+        }
+        if let Some(BrokenSide { execution, .. }) = command.sides.first() {
+            self.remove_triggering_trade(instrument, (change.trade_sequence, execution.price));
         }
         self.report_break(command, is_format_1_trade, step);
         Ok(())

@@ -8,17 +8,26 @@ use super::CreditAccount;
 use super::exposure::compute_value;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::RestingOrder;
-use lotus_types::{BookControl, Price, RiskScope, Symbol, TradingPhase, charge_reductions};
-use std::collections::{BTreeMap, BTreeSet};
+use lotus_types::{
+    BookControl, OrderId, Price, RiskScope, SessionId, Symbol, TradingPhase, charge_reductions,
+};
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 /// The most orders that one step values. It is part of the journal format.
 const ORDERS_PER_STEP: usize = 64;
-/// After this many passes, a scope that has lost an order loses all that the price exceeds. Otherwise
-/// one firm could cause a pass for each tick. It is part of the journal format.
+/// After this many passes, a scope that has lacked credit loses all orders that the price exceeds, and
+/// each pass finds the [`Ceiling`] of every offer. Otherwise one firm could cause a pass for each tick.
+/// It is part of the journal format.
 const MAX_EXACT_PASS_COUNT: u32 = 4;
 
 /// By how much the checked orders can raise each exposure.
 type AddedValues = BTreeMap<RiskScope, u128>;
+
+/// The highest price that `max_order_notional` allows for an order, and that order. The last field is
+/// what it has added to the [`AddedValues`].
+type Ceiling = (Price, SessionId, OrderId, Option<(RiskScope, u128)>);
 
 /// The progress of one uncross through its orders. A cancel can raise the auction price, so the pass
 /// repeats until one has had no lower price than its last.
@@ -29,13 +38,25 @@ pub(crate) struct AuctionRevaluation {
     completed_pass_count: u32,
     added_values: AddedValues,
     uncovered_scopes: BTreeSet<RiskScope>,
-    /// The scopes that have lost an order to `max_order_notional`.
-    excessive_scopes: BTreeSet<RiskScope>,
+    has_exceeded_notional: bool,
+    /// Of the orders that the current pass has kept, lowest first.
+    ceilings: BinaryHeap<Reverse<Ceiling>>,
 }
 
 impl AuctionRevaluation {
     pub fn has_canceled_orders(&self) -> bool {
-        !self.uncovered_scopes.is_empty() || !self.excessive_scopes.is_empty()
+        !self.uncovered_scopes.is_empty() || self.has_exceeded_notional
+    }
+
+    /// Returns the cancel of a kept order whose ceiling `price` has passed since.
+    fn take_exceeded_order(&mut self, price: Price) -> Option<BookControl> {
+        let first = self.ceilings.peek_mut().filter(|it| it.0.0 < price)?;
+        let Reverse((_, session, order_id, added_value)) = PeekMut::pop(first);
+        if let Some((scope, value)) = added_value {
+            (scope.iterate_enclosing())
+                .for_each(|scope| *self.added_values.entry(scope).or_default() -= value);
+        }
+        Some(BookControl::CancelOffer(session, order_id))
     }
 }
 
@@ -93,17 +114,33 @@ impl Ledger {
             return Ok(true);
         }
         let symbol = self.get_symbol(instrument, step.position)?;
+        if let Some(cancel) = state.take_exceeded_order(price) {
+            return self.apply_control(instrument, cancel, step).map(|()| false);
+        }
+        let keeps_ceilings =
+            state.completed_pass_count >= MAX_EXACT_PASS_COUNT && state.has_exceeded_notional;
         let (pass_price, next_order, cancel) = step.read_book(instrument, |book| {
             let (pass_price, start) = state.position.unwrap_or((price, None));
             let is_finished = state.position.is_some() && start.is_none();
-            let orders = book.iterate_unbounded_orders((phase, price), start);
+            let end_price = if keeps_ceilings { Price(u64::MAX) } else { price };
+            let orders = book.iterate_unbounded_orders((phase, end_price), start);
             let mut orders = orders.take_while(|_| !is_finished).fuse();
             let cancel = orders.by_ref().take(ORDERS_PER_STEP).find_map(|order| {
-                if self.exceeds_order_notional(state, &order, price) {
-                    return Some(BookControl::CancelOffer(order.session, order.order_id));
+                let RestingOrder { session, order_id, .. } = order;
+                let ceiling = self.find_ceiling(&order);
+                if ceiling.is_some_and(|ceiling| ceiling < price) {
+                    state.has_exceeded_notional = true;
+                    return Some(BookControl::CancelOffer(session, order_id));
                 }
-                (!self.try_cover_order(state, (symbol, &order), price))
-                    .then_some(BookControl::CancelUncovered(order.session, order.order_id))
+                let added_value = self.find_added_value((symbol, &order), price);
+                if added_value.is_some_and(|it| !self.try_cover_value(state, it)) {
+                    return Some(BookControl::CancelUncovered(session, order_id));
+                }
+                let ceiling = ceiling.filter(|_| keeps_ceilings);
+                state
+                    .ceilings
+                    .extend(ceiling.map(|it| Reverse((it, session, order_id, added_value))));
+                None
             });
             (pass_price.min(price), orders.next(), cancel)
         })?;
@@ -112,40 +149,32 @@ impl Ledger {
             self.apply_control(instrument, cancel, step)?;
         } else if next_order.is_none() {
             state.added_values.clear();
+            state.ceilings.clear();
             (state.position, state.completed_pass_count) = (None, state.completed_pass_count + 1);
             return Ok(pass_price == price);
         }
         Ok(false)
     }
 
-    fn exceeds_order_notional(
-        &self,
-        state: &mut AuctionRevaluation,
-        order: &RestingOrder,
-        price: Price,
-    ) -> bool {
+    /// Returns the highest auction price at which `order` may trade, if `max_order_notional` sets one.
+    fn find_ceiling(&self, order: &RestingOrder) -> Option<Price> {
         if self.rules_version < 5 {
-            return false;
+            return None;
         }
         charge_reductions(1);
         let scope = self.risk_controls.get_scope(order.session, order.firm);
-        let limit = self.combine_limits(scope).max_order_notional;
-        let value = order.traded_value + compute_value(price, order.open_quantity);
-        if (1..value).contains(&(u128::from(limit) * u128::from(Price::SCALE))) {
-            state.excessive_scopes.insert(scope);
-            return true;
-        }
-        state.completed_pass_count >= MAX_EXACT_PASS_COUNT
-            && state.excessive_scopes.contains(&scope)
+        let limit @ 1.. = self.combine_limits(scope).max_order_notional else { return None };
+        let value =
+            (u128::from(limit) * u128::from(Price::SCALE)).saturating_sub(order.traded_value);
+        let price = u64::try_from(value / u128::from(order.open_quantity.0)).ok()?;
+        Some(Price(price).max(order.price))
     }
 
-    fn try_cover_order(
+    fn try_cover_value(
         &self,
         state: &mut AuctionRevaluation,
-        order: (Symbol, &RestingOrder),
-        price: Price,
+        (scope, value): (RiskScope, u128),
     ) -> bool {
-        let Some((scope, value)) = self.find_added_value(order, price) else { return true };
         if let Some(scope) = self.find_uncovered_scope((scope, value), &state.added_values) {
             state.uncovered_scopes.insert(scope);
             return false;

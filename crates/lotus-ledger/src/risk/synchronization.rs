@@ -40,8 +40,10 @@ impl Ledger {
         let credit = self.get_credit();
         self.rules_version >= 5
             && credit.needs_synchronization
-            && (credit.iterate_accounts(None))
-                .any(|(scope, it)| it.open_value > 0 && self.find_credit_limit(scope).is_some())
+            && (self.iterate_scanned_firms().next().is_some()
+                || (credit.iterate_accounts(None)).any(|(scope, it)| {
+                    it.open_value > 0 && self.find_credit_limit(scope).is_some()
+                }))
     }
 
     /// Iterates over the scopes of which the partition has given away more than it is known to have had.

@@ -150,16 +150,20 @@ fn cancels_offers_that_exceed_max_order_notional_one_tick_apart_in_a_bounded_num
     enter_phase(&mut replay, TradingPhase::OpeningAuction);
     // The last offer exceeds the limit at the price 10,001, and each cancel raises that for the one before.
     for index in (0..OFFER_COUNT).rev() {
-        let quantity = 100_000_000 / (10_000 + index);
+        let quantity = 10_000_000_000 / (10_000 + index);
         let orders = [(Side::Sell, 1, quantity, Day), (Side::Buy, 10_001 + index, quantity, Day)];
         enter_orders(&mut replay, &orders);
     }
-    apply_commands(&mut replay, [create_own_limit(100_000_000 / Price::SCALE)]);
+    apply_commands(&mut replay, [create_own_limit(10_000_000_000 / Price::SCALE)]);
     enter_orders(&mut replay, &[(Side::Buy, 10_001, 1, Day)]);
+    let small_offers = (0..10).map(|index| create_quote(1_000_000 + index, Side::Sell, 1));
+    apply_commands(&mut replay, small_offers.map(|offer| create_request(21, 0, offer)));
+    enter_orders(&mut replay, &[(Side::Buy, 12_001, 10, Day)]);
     let start = get_reduction_count();
 
-    enter_phase(&mut replay, TradingPhase::Continuous);
+    let crosses = enter_phase(&mut replay, TradingPhase::Continuous);
 
+    assert_eq!(crosses.last().map(|cross| cross.1), Some(10), "only the small offers remain");
     let reduction_count = get_reduction_count() - start;
     assert!(reduction_count < 1000 * OFFER_COUNT, "{reduction_count} reductions");
 }

@@ -25,8 +25,11 @@ fn create_chain(max_fill_count: u32) -> Replay {
 /// Trades at the first stop price, and returns the ids of the activated stops.
 fn start_cascade(replay: &mut Replay) -> Vec<u64> {
     let order = create_request(11, 0, create_quote(1, Side::Buy, 1000));
-    let reports = apply_in_slices(replay, &[order]).reports;
-    Vec::from_iter(reports.iter().filter_map(|report| match report.kind {
+    list_activated_stops(&apply_in_slices(replay, &[order]))
+}
+
+fn list_activated_stops(output: &Output) -> Vec<u64> {
+    Vec::from_iter(output.reports.iter().filter_map(|report| match report.kind {
         ReportKind::Triggered { order_id, .. } => Some(order_id.0),
         _ => None,
     }))
@@ -101,4 +104,69 @@ fn rejects_a_stop_buy_without_a_limit_if_market_protection_is_off() {
         matches!(outcome, ReportKind::Rejected { reason, .. } if reason == expected),
         "{outcome:?}"
     );
+}
+
+fn break_trade(replay: &mut Replay, report: Report) {
+    let ReportKind::Executed { sequence, order_id, side, price, quantity, .. } = report.kind else {
+        panic!("{report:?} is no fill")
+    };
+    let execution = BrokenExecution {
+        trade_sequence: sequence,
+        execution_number: report.number,
+        order_id,
+        side,
+        price,
+        quantity,
+        remaining_quantity: Quantity(0),
+        is_canceled: false,
+        executed_quantity: quantity,
+        average_price: AveragePrice::default(),
+    };
+    let details = OrderDetails { label: None, is_expired: false };
+    let command = BreakCommand {
+        symbol: report.symbol,
+        last_sequence: replay.books.get_book(0).get_last_sequence(),
+        change: TradeBreak { trade_sequence: sequence, last_price: None, reference_price: None },
+        sides: vec![BrokenSide { session: SessionId(20), execution, details }],
+    };
+    let attempt = Box::new(BreakAttempt {
+        command,
+        price_change_count: replay.ledger.get_price_change_count(),
+        anchor_times: None,
+        is_format_1_trade: false,
+        cross: None,
+    });
+    assert_eq!(apply_in_slices(replay, &[Command::Protection(attempt.into())]).reports.len(), 1);
+}
+
+#[test]
+fn activates_no_stop_after_an_auction_that_only_broken_trades_have_reached() {
+    // The indexes of the broken trades among those at 1000, 1001 and 1001, and the activated stops.
+    for (broken_indexes, expected) in
+        [(&[][..], &[1, 2][..]), (&[0, 2], &[1, 2]), (&[1, 2], &[1]), (&[0, 1, 2], &[])]
+    {
+        let mut replay = create_venue(1);
+        let rules = TradingRules { volatility_band_bps: 100, ..TradingRules::default() };
+        let rules = [Command::SetRules(5), Command::Market(MarketCommand::SetRules(rules))];
+        let offers = [(1, 1000), (2, 1001), (3, 1001), (4, 1020)]
+            .map(|(id, price)| create_request(20, 0, create_quote(id, Side::Sell, price)));
+        let stops = [(1, 1000), (2, 1001)]
+            .map(|(id, price)| create_request(10, 0, venue::create_stop(id, Side::Buy, price)));
+        apply_commands(&mut replay, rules.into_iter().chain(offers).chain(stops));
+        let terms = (Side::Buy, 1020, 4);
+        let purchase = create_new(1, terms, TimeInForce::ImmediateOrCancel, OrderOptions::NONE);
+        let mut fills = apply_in_slices(&mut replay, &[create_request(11, 0, purchase)]).reports;
+        fills.retain(|it| matches!(it.kind, ReportKind::Executed { side: Side::Sell, .. }));
+        assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::VolatilityAuction);
+        broken_indexes.iter().for_each(|&index| break_trade(&mut replay, fills[index]));
+
+        let commands = [
+            MarketCommand::Resume { instrument: 0, auction_ms: Some(0) },
+            MarketCommand::Advance(0),
+        ];
+        let output = apply_in_slices(&mut replay, &commands.map(Command::Market));
+
+        assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Continuous);
+        assert_eq!(list_activated_stops(&output), expected, "{broken_indexes:?}");
+    }
 }

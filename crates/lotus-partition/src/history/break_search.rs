@@ -17,7 +17,7 @@ use lotus_types::{BreakAttempt, BrokenSide, Sequence, Symbol};
 pub enum TradeState {
     /// The current day has no such trade.
     Missing,
-    /// The trade precedes a generation, whose ITCH session has no match number for it.
+    /// Before rules version 5: the trade precedes a generation, whose ITCH session has no match number for it.
     BeforeGeneration,
     /// The trade, or the price before it, is in a part of the day that is neither retained nor archived.
     Expired,

@@ -344,7 +344,7 @@ fn tells_a_fix_member_of_a_restore_whose_day_has_expired() {
 }
 
 #[test]
-fn explains_why_a_trade_from_before_a_restore_cannot_be_broken() {
+fn breaks_a_trade_from_before_a_restore() {
     let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
     let mut client = connect_at(&venue, 1, None).unwrap();
     submit_action(&mut client, create_order(1, Side::Buy, 100, "100"));
@@ -353,9 +353,18 @@ fn explains_why_a_trade_from_before_a_restore_cannot_be_broken() {
     venue.run_operator_command(&format!("backup --to {}", backup.path().display()), 0);
     venue = restore_venue(venue, backup.path());
 
-    for (sequence, expected) in [(sequence, "it precedes a restore"), (99, "has no trade")] {
-        let text = venue.run_operator_command(&format!("admin break-trade AAPL {sequence}"), 1);
+    let mut client = connect_at(&venue, 1, None).unwrap();
+    sell_shares(&venue, 2);
+    receive_fill(&mut client, 2);
 
-        assert!(text.contains(expected), "{text}");
-    }
+    venue.run_operator_command(&format!("admin break-trade AAPL {sequence}"), 0);
+
+    let report = receive_report(&mut client);
+    let ReportKind::TradeBroken(execution) = report.kind else { panic!("{report:?}") };
+    assert_eq!((execution.trade_sequence.0, execution.remaining_quantity.0), (sequence, 97));
+    let path = backup.path().join("trades.csv");
+    venue.run_operator_command(&format!("admin trade-file --day 1 {}", path.display()), 0);
+    let text = std::fs::read_to_string(path).unwrap();
+    let quantities = Vec::from_iter(text.lines().map(|row| row.split(',').nth(5).unwrap()));
+    assert_eq!(quantities, ["quantity", "2", "2"]);
 }

@@ -80,7 +80,7 @@ impl TradeFollower {
         let is_trade = |entry: &PriceEntry| entry.trade_sequence == Some(trade_sequence);
         let position = self.prices.iter().rposition(is_trade).filter(|_| !self.is_broken);
         let Some(position) = position else { return Some(TradeState::Broken) };
-        if self.precedes_generation {
+        if self.precedes_generation && self.rules_version < 5 {
             return Some(TradeState::BeforeGeneration);
         }
         let (earlier, later) = (&self.prices[..position], &self.prices[position + 1..]);
