@@ -110,6 +110,13 @@ impl RiskModel {
         }
     }
 
+    fn add_traded_value(&mut self, scope: RiskScope, value: u128) {
+        match self.is_tracked(scope.firm) {
+            true => self.scopes.entry(scope).or_default().traded_value += value,
+            false => *self.untracked_trades.entry(scope).or_default() += value,
+        }
+    }
+
     pub fn reset_traded_values(&mut self) {
         self.scopes.values_mut().for_each(|scope| scope.traded_value = 0);
         self.untracked_trades.clear();
@@ -193,10 +200,7 @@ impl JournalModel {
             risk.tracked_firms.extend(scopes.map(|(scope, _)| scope.firm).chain(firms));
             risk.tracks_all_firms |= has_default;
             for (scope, value) in std::mem::take(&mut risk.untracked_trades) {
-                match risk.is_tracked(scope.firm) {
-                    true => risk.scopes.entry(scope).or_default().traded_value += value,
-                    false => _ = risk.untracked_trades.insert(scope, value),
-                }
+                risk.add_traded_value(scope, value);
             }
             for (&symbol, book) in &self.books {
                 for order in book.iterate_live_orders() {
@@ -487,6 +491,9 @@ impl JournalModel {
                 _ = self.risk.previous_limits.insert(scope, limit)
             }
             CreditEvent::PreviousLimit(scope, None) => _ = self.risk.previous_limits.remove(&scope),
+            CreditEvent::EarlierTrades(scope, value) => {
+                scope.iterate_enclosing().for_each(|scope| self.risk.add_traded_value(scope, value))
+            }
             CreditEvent::Transferred(scope, peer, new) => {
                 let transfers = &mut self.risk.scopes.entry(scope).or_default().transfers;
                 let old = transfers.insert(peer, new).unwrap_or_default();

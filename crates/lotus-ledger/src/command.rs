@@ -99,6 +99,8 @@ pub enum Command {
     Site(Box<crate::SiteCommand>),
     /// Replaces `ContinueCancels` from rules version 5. It names the jobs that the leader has prepared.
     ContinueJobs(Box<[crate::JobKey]>),
+    /// From rules version 5: supplies what the earlier rules have not stored about the current day.
+    CompleteUpgrade(Box<crate::UpgradeCommand>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

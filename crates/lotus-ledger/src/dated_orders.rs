@@ -43,16 +43,6 @@ impl Ledger {
         }
     }
 
-    /// Gives a date to a day that has had no opening, at the start of rules version 5. A venue that
-    /// already has a log may have opened before `now`, so its day must end no order of that date.
-    pub(crate) fn record_first_opening(&mut self, now: Timestamp) {
-        if self.trading_day.opening_date == BusinessDate::NONE {
-            let age_days = u16::from(!self.instruments.is_empty());
-            let today = BusinessDate::from_timestamp(now);
-            self.trading_day.opening_date = BusinessDate(today.0.saturating_sub(age_days));
-        }
-    }
-
     /// Until then the day's date can still become an earlier one.
     fn has_day_opened(&self) -> bool {
         !self.trading_day.is_awaiting_open || self.trading_day.is_ending()

@@ -58,6 +58,7 @@ impl Ledger {
         self.trading_day.boundaries.push(boundary);
         self.protection.risk.take_traded_notionals();
         self.reset_traded_values();
+        self.upgrade_day = Default::default();
         charge_reductions(day_end.report_counts.len() / 2);
         for (firm, counts) in
             self.sessions.firms.0.values_mut().zip(day_end.report_counts.drain(..))

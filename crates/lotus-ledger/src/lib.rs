@@ -48,6 +48,7 @@ mod symbol_table;
 mod tests;
 mod trading_day;
 mod uncross;
+mod upgrade_day;
 mod used_request_ids;
 mod versioned;
 
@@ -80,6 +81,7 @@ pub use sessions::SessionRecord;
 pub use site::{Activation, Promotion, Refusal, SiteCommand, SiteId, SiteState, SourcePosition};
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
+pub use upgrade_day::{UncountedTrades, UpgradeCommand, UpgradeDay};
 
 use checkpoints::CheckpointTable;
 use continuation::Continuation;
@@ -192,6 +194,10 @@ pub struct Ledger {
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     corrected_log_time: Timestamp,
+    /// What the day on which rules version 5 has started still lacks.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub upgrade_day: UpgradeDay,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     risk_controls: Box<risk::RiskControls>,
     /// Whether this site or the venue's other one extends the history.
@@ -318,6 +324,7 @@ impl Ledger {
             Command::ContinueJobs(ref keys) => self.continue_jobs(keys.to_vec()),
             Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
             Command::Credit(ref command) => self.apply_credit_command(command, step),
+            Command::CompleteUpgrade(ref command) => self.apply_upgrade_command(command, step),
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);

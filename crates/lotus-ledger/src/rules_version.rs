@@ -39,7 +39,7 @@ impl Ledger {
             self.adopt_reserved_ids(step)?;
         }
         if version >= 5 {
-            self.record_first_opening(step.timestamp);
+            self.start_upgrade_day(step.timestamp);
             self.record_generation_report_count();
         }
         if !self.has_group_numbers() && version >= crate::group_counts::GROUP_NUMBERS_VERSION {

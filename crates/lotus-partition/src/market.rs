@@ -241,6 +241,10 @@ impl MarketController {
             self.accepted_requests = AcceptedRequests::All;
             return now + EXPIRY_INTERVAL;
         }
+        if batch.is_empty() && day.is_ending() && ledger.upgrade_day.needs_opening_date {
+            self.accepted_requests = AcceptedRequests::All;
+            return now + EXPIRY_INTERVAL;
+        }
         if batch.is_empty() && !(must_not_trade && has_auction(day)) && !awaits_credit(ledger) {
             batch = self.plan_steps(day, count_orders, log_time, max_cost);
         }

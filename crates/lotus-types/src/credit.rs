@@ -74,6 +74,8 @@ pub enum CreditEvent {
     /// The higher limit that other partitions may still use for a scope, or else for the firms with
     /// the default limits. It is `None` once all keep the current one.
     PreviousLimit(Option<RiskScope>, Option<CreditLimit>),
+    /// The value of the day's trades of a scope's own sessions before rules version 5.
+    EarlierTrades(RiskScope, u128),
 }
 
 /// The switches, limits and exposure of a firm or a risk group, in one partition.

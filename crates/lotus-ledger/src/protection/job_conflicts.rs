@@ -382,6 +382,7 @@ impl Ledger {
             | Command::ContinueJobs(_)
             | Command::SetPermissions(_)
             | Command::Credit(_)
+            | Command::CompleteUpgrade(_)
             | Command::Checkpoint(..)
             | Command::CheckClaim(..)
             | Command::Expire(_)

@@ -4,14 +4,16 @@
 //! neither forgets trades nor repeats the scan of the books. From rules version 5, the trades of the
 //! other firms are summed too, for a first limit later in the day.
 
+use super::credit::emit_event;
 use super::{CreditTable, RiskControls};
-use crate::Ledger;
+use crate::{Books, Ledger, OutputSink, Step};
 use lotus_book::BookRef;
 use lotus_types::{
-    Action, FirmId, OrderId, Origin, Price, Quantity, ReportKind, RequestId, RiskScope, SessionId,
-    Side, Symbol, TradingPhase, charge_reductions,
+    Action, CreditEvent, FirmId, OrderId, Origin, Price, Quantity, ReportKind, RequestId,
+    RiskScope, SessionId, Side, Symbol, TradingPhase, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 pub(super) type OrderKey = (SessionId, OrderId, Symbol);
 
@@ -62,6 +64,11 @@ impl CreditTable {
     #[inline(always)]
     pub(super) fn has_tracked_firms(&self) -> bool {
         self.tracks_all_firms || !self.tracked_firms.is_empty()
+    }
+
+    /// Returns `None` if all firms are tracked.
+    pub(crate) fn find_tracked_firms(&self) -> Option<&BTreeSet<FirmId>> {
+        (!self.tracks_all_firms).then_some(&self.tracked_firms)
     }
 
     pub(super) fn is_tracked(&self, firm: FirmId) -> bool {
@@ -155,6 +162,22 @@ impl RiskControls {
 }
 
 impl Ledger {
+    /// Counts trades of the sessions of `scope` that an earlier rules version has omitted.
+    pub(crate) fn add_earlier_trades(
+        &mut self,
+        scope: RiskScope,
+        value: u128,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let credit = &mut self.risk_controls.credit;
+        match credit.is_tracked(scope.firm) {
+            true => (scope.iterate_enclosing())
+                .for_each(|scope| credit.accounts.entry(scope).or_default().traded_value += value),
+            false => *credit.untracked_trades.entry(scope).or_default() += value,
+        }
+        emit_event(CreditEvent::EarlierTrades(scope, value), step);
+    }
+
     /// Applies `events` to the exposures.
     #[inline(never)]
     pub(crate) fn track_exposure(&mut self, symbol: Symbol) {

@@ -117,13 +117,22 @@ impl Ledger {
             let limit = self.get_checked_limit(scope);
             let is_changed =
                 limit != old_limit || previous_limit != self.find_previous_limit(scope);
-            if self.rules_version >= 5 && self.has_credit_peers() && is_changed {
-                let highest_limit = previous_limit.max(Some(old_limit));
+            let highest_limit = previous_limit.max(Some(old_limit));
+            if self.rules_version >= 5
+                && (self.has_credit_peers() || self.may_lack_trades(highest_limit))
+                && is_changed
+            {
                 self.set_previous_limit(scope, highest_limit.filter(|&it| it > limit), step);
             }
         }
         self.start_tracking(scope);
         Ok(())
+    }
+
+    /// Returns whether a limit that follows `previous_limit` may be a first one that still lacks the
+    /// day's trades under earlier rules.
+    fn may_lack_trades(&self, previous_limit: Option<CreditLimit>) -> bool {
+        previous_limit == Some(CreditLimit::MAX) && self.upgrade_day.uncounted_trades.is_some()
     }
 
     fn has_credit_peers(&self) -> bool {
@@ -186,10 +195,13 @@ impl Ledger {
     }
 
     /// Returns the scopes of a peer's `check` that have a deficit or an incomplete exposure, or `None` if this partition has a
-    /// higher limit or does not know its shares.
+    /// higher limit or does not know its shares or its trades.
     pub fn list_deficits(&self, check: LimitCheck) -> Option<Vec<RiskScope>> {
         let credit = self.get_credit();
-        if credit.needs_synchronization || self.get_checked_limit(check.scope) > check.limit {
+        if credit.needs_synchronization
+            || self.get_checked_limit(check.scope) > check.limit
+            || self.may_lack_trades(self.find_previous_limit(check.scope))
+        {
             return None;
         }
         let mut scopes =
@@ -216,7 +228,9 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
         let previous = self.get_credit().lower_limits.previous_limits.get(&check.scope);
-        if previous.is_none_or(|&(_, change_number)| change_number != check.change_number) {
+        if previous.is_none_or(|&(_, change_number)| change_number != check.change_number)
+            || self.may_lack_trades(self.find_previous_limit(check.scope))
+        {
             return;
         }
         charge_reductions(2 * deficit_scopes.len());

@@ -250,15 +250,18 @@ fn cancels_an_order_while_overdue_orders_remain() {
 }
 
 #[test]
-#[should_panic(expected = "an order of the day's date outlasts the day")]
-fn known_issue_upgraded_first_day_keeps_dated_orders() {
-    let mut replay = create_market();
-    set_date(&mut replay, 100);
-    apply_commands(&mut replay, [Command::SetRules(5), create_dated_bid(1, 100)]);
+fn ends_an_upgraded_first_day_with_the_date_that_its_leader_logs() {
+    for (first_date, expected_count) in [(Some(100), 1), (Some(99), 0), (None, 0)] {
+        let mut replay = create_market();
+        set_date(&mut replay, 100);
+        apply_commands(&mut replay, [Command::SetRules(5), create_dated_bid(1, 100)]);
+        let command = UpgradeCommand::SetOpeningDate(first_date.map(BusinessDate));
+        apply_in_slices(&mut replay, &[Command::CompleteUpgrade(command.into())]);
 
-    let expired_count = count_cancels(&end_day(&mut replay), CancelReason::Expired);
+        let expired_count = count_cancels(&end_day(&mut replay), CancelReason::Expired);
 
-    assert_eq!(expired_count, 1, "an order of the day's date outlasts the day");
+        assert_eq!(expired_count, expected_count, "{first_date:?}");
+    }
 }
 
 #[test]

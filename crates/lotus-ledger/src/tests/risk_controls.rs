@@ -365,3 +365,27 @@ fn counts_the_trades_before_a_first_limit_for_the_group_and_its_firm_from_rules_
         assert_eq!([RiskGroupId::NONE, GROUP].map(|it| get_exposure(replay, it)[0]), expected);
     }
 }
+
+#[test]
+fn confirms_no_first_limit_before_the_trades_that_precede_an_upgrade_are_counted() {
+    for share in [HALF, TOTAL_CREDIT_SHARE] {
+        let mut replay = create_venue(1);
+        let share_command = Command::Credit(CreditCommand::SetInitialShare(share as u64));
+        apply_commands(&mut replay, [Command::SetRules(4), share_command]);
+        send_action(&mut replay, 10, create_order(1, Side::Buy, 1, 30));
+        send_action(&mut replay, 20, create_order(1, Side::Sell, 1, 30));
+        apply_commands(&mut replay, [Command::SetRules(5)]);
+        set_credit_limit(&mut replay, RiskGroupId::NONE, 100);
+        let check = replay.ledger.iterate_limit_checks().next().unwrap();
+        confirm_limits(&mut replay);
+        assert_eq!((get_grant(&replay, 1), replay.ledger.list_deficits(check)), (0, None));
+
+        let values = vec![(FIRM, 30 * u128::from(Price::SCALE))];
+        let command = UpgradeCommand::AddTrades { start_index: 0, values, is_last: true };
+        apply_in_slices(&mut replay, &vec![Command::CompleteUpgrade(command.into()); 2]);
+        confirm_limits(&mut replay);
+
+        assert_eq!(replay.ledger.get_risk_state(FIRM).traded_value.format_decimal(), "30.00");
+        assert_eq!(u128::from(get_grant(&replay, 1)), 100 * share / TOTAL_CREDIT_SHARE);
+    }
+}

@@ -7,6 +7,7 @@ mod limit_checks;
 mod need;
 mod requests;
 mod synchronization;
+mod upgrade_day;
 
 use crate::Partition;
 use limit_checks::CheckState;
@@ -24,6 +25,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 use synchronization::Synchronization;
+use upgrade_day::UpgradeSearch;
 
 /// How soon a replica notices that it serves, or that a firm has a credit limit.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,6 +70,7 @@ struct TermState {
     /// The gifts that are proposed: the total before each, and when it is abandoned.
     pending_gifts: BTreeMap<(RiskScope, PartitionId), (u128, Time)>,
     synchronization: Option<Synchronization>,
+    upgrade_search: UpgradeSearch,
     limit_checks: BTreeMap<Option<RiskScope>, CheckState>,
     next_check_time: Time,
     /// The key of the first check that the last pass has skipped for lack of message budget.
@@ -301,6 +304,7 @@ impl Process for CreditAllocator {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         self.run_turn(context, |turn| turn.advance_work());
+        self.state.upgrade_search.poll(&self.partition, context.get_waker());
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Rolling upgrades, and the comparison of the replicas' output.
 
 use super::administration::{get_control, restart_nodes, run_cluster};
+use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::node::Damage;
 use crate::plan::Plan;
@@ -132,4 +133,33 @@ fn stops_a_standby_whose_output_differs_until_it_restarts() {
             },
         );
     }
+}
+
+#[test]
+fn expires_the_orders_of_an_upgraded_first_day_at_its_end() {
+    use super::scenarios::{create_order, find_violations, list_reports, send_action};
+    use lotus_types::{Action, BusinessDate, CancelReason, ReportKind, Side, TimeInForce};
+    let start_at_old_version = |plan: &mut Plan| plan.new_release_percent = Some(100);
+    let violations = find_violations(0, start_at_old_version, |simulation, _| {
+        simulation.complete_upgrade()?;
+        send_action(simulation, create_order(2, Side::Buy, 0))?;
+        let mut order = create_order(1, Side::Buy, simulation.plan.instruments[0].lot_size.0);
+        let time = simulation.members[simulation.plan.member_count].reports.last();
+        if let Action::New { time_in_force, options, .. } = &mut order {
+            *time_in_force = TimeInForce::GoodTillDate;
+            options.terms.expire_date = BusinessDate::from_timestamp(time.unwrap().timestamp);
+        }
+        send_action(simulation, order)?;
+
+        execute_request(simulation, lotus_partition::MarketRequest::EndDay { day_number: 1 })?;
+        simulation.run_for(SECOND)?;
+
+        let actual = list_reports(simulation).pop();
+        assert!(
+            matches!(actual, Some(ReportKind::Canceled { reason: CancelReason::Expired, .. })),
+            "{actual:?}"
+        );
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::Book;
+use super::{Book, MAX_FILL_COUNT};
 use crate::record::{FeedBody, Liquidity, Side, TradingPhase};
 use crate::workload::TICK_SIZE;
 
@@ -63,14 +63,26 @@ impl Book {
 
     fn uncross_orders(&mut self) {
         let Some(price) = self.find_auction_price() else { return };
-        let mut total_quantity = 0;
+        let (mut total_quantity, mut trade_count) = (0, 0);
         while let [Some(buyer), Some(seller)] = [Side::Buy, Side::Sell]
             .map(|side| self.iterate_orders(side, Some(price)).next().copied())
         {
-            let quantity = buyer.displayed_quantity.min(seller.displayed_quantity);
+            trade_count += 1;
+            let quantity = match trade_count > MAX_FILL_COUNT {
+                true => buyer.get_open_quantity().min(seller.get_open_quantity()),
+                false => buyer.displayed_quantity.min(seller.displayed_quantity),
+            };
             total_quantity += quantity;
-            let mut orders = [buyer, seller]
-                .map(|order| self.remove_order(order.session, order.id).expect("the order rests"));
+            let mut orders = [buyer, seller].map(|order| {
+                let (mut reference, mut order) =
+                    self.remove_order(order.session, order.id).expect("the order rests");
+                if quantity > order.displayed_quantity {
+                    let price = order.get_limit_price();
+                    self.push_event(FeedBody::Replaced { reference, price, quantity });
+                    (reference, order.displayed_quantity) = (self.last_sequence, quantity);
+                }
+                (reference, order)
+            });
             let [buyer_body, seller_body] = orders.map(|(reference, order)| {
                 FeedBody::AuctionExecuted { reference, price, quantity, side: order.side }
             });

@@ -69,22 +69,30 @@ fn uses_freed_credit_only_after_it_has_covered_the_deficit_of_a_lower_limit() {
 
 #[test]
 fn counts_the_earlier_trades_of_the_day_against_a_first_limit() {
-    let remove_limit = |plan: &mut Plan| {
-        adjust_plan(plan);
-        plan.protection.risk_limits.max_traded_notional = 0;
-    };
-    let violations = find_violations(0, remove_limit, |simulation, _| {
-        for side in [Side::Buy, Side::Sell] {
-            send_request(simulation, 0, create_order(simulation.now, side, 10 * UNIT_QUANTITY))?;
-        }
+    for is_upgraded in [false, true] {
+        let remove_limit = |plan: &mut Plan| {
+            adjust_plan(plan);
+            plan.protection.risk_limits.max_traded_notional = 0;
+            plan.new_release_percent = is_upgraded.then_some(100);
+        };
+        let violations = find_violations(0, remove_limit, |simulation, _| {
+            for side in [Side::Buy, Side::Sell] {
+                send_request(
+                    simulation,
+                    0,
+                    create_order(simulation.now, side, 10 * UNIT_QUANTITY),
+                )?;
+            }
+            simulation.complete_upgrade()?;
 
-        set_limit(simulation, &[0, 1, 2], 25)?;
+            set_limit(simulation, &[0, 1, 2], 25)?;
 
-        assert!(try_bid(simulation, (1, 6), 10)?.is_none());
-        assert!(try_bid(simulation, (1, 5), 3)?.is_some());
-        Ok(())
-    });
-    assert_eq!(violations, Vec::<String>::new());
+            assert!(try_bid(simulation, (1, 6), 100)?.is_none(), "is_upgraded is {is_upgraded}");
+            assert!(try_bid(simulation, (1, 5), 3)?.is_some());
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new());
+    }
 }
 
 #[test]
