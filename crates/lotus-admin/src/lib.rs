@@ -16,6 +16,7 @@ mod inspection;
 mod interrupt;
 mod journals;
 mod legacy_restrictions;
+mod listed_orders;
 mod local_cluster;
 mod market;
 mod members;
@@ -55,6 +56,7 @@ pub use inspection::{
 pub use interrupt::Interrupt;
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use legacy_restrictions::check_legacy_restrictions;
+pub use listed_orders::cancel_listed_order;
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     DaysResponse, MarketResponse, MarketSubmission, execute_market_request, fetch_day_register,

@@ -266,11 +266,9 @@ pub fn cancel_order(
         let orders = fetch_open_orders(config, query, timeout)?.orders;
         if let Some(order) = orders.iter().find(|order| order.venue_order_id.as_deref() == Some(id))
         {
-            let (order_id, reference) =
-                (OrderId::from_operator_text(&order.order_id), order.reference);
-            let action = OperatorAction::CancelListedOrder { symbol, session, order_id, reference };
-            is_canceled = execute_operator_action(config, action, timeout)? > 0;
-            ensure!(is_canceled, "order {id} has just ended or changed, so nothing was canceled");
+            let listing = (OrderId::from_operator_text(&order.order_id), order.reference);
+            is_canceled = crate::cancel_listed_order(config, (symbol, session), listing, timeout)?;
+            ensure!(is_canceled, "order {id} has just ended, so nothing was canceled");
         }
     }
     ensure!(

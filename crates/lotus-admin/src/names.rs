@@ -30,7 +30,8 @@ fn list_names(action: OperatorAction) -> (Option<FirmId>, Option<SessionId>, Opt
         OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
         OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
         OperatorAction::CancelOrder { symbol, session, .. }
-        | OperatorAction::CancelListedOrder { symbol, session, .. } => {
+        | OperatorAction::CancelListedOrder { symbol, session, .. }
+        | OperatorAction::CancelTracedOrder { symbol, session, .. } => {
             (None, Some(session), Some(symbol))
         }
         OperatorAction::SetReferencePrice { symbol, .. } => (None, None, Some(symbol)),

@@ -73,6 +73,7 @@ pub fn execute_started_action(
     let partitions = match action {
         OperatorAction::CancelOrder { symbol, .. }
         | OperatorAction::CancelListedOrder { symbol, .. }
+        | OperatorAction::CancelTracedOrder { symbol, .. }
         | OperatorAction::SetReferencePrice { symbol, .. }
         | OperatorAction::MassCancel { symbol: Some(symbol), .. } => {
             let PartitionId(id) = symbol.get_partition(config.partition_count);

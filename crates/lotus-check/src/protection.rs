@@ -430,7 +430,9 @@ impl JournalModel {
             }
             // A control record or a `CancelOrder` follows if it takes effect.
             ProtectionEvent::Operator(
-                OperatorAction::SetReferencePrice { .. } | OperatorAction::CancelListedOrder { .. },
+                OperatorAction::SetReferencePrice { .. }
+                | OperatorAction::CancelListedOrder { .. }
+                | OperatorAction::CancelTracedOrder { .. },
             ) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
                 let SessionModel { policy, attach_time, node, .. } =

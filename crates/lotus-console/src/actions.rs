@@ -10,7 +10,7 @@ use lotus_admin::{
 };
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
-use lotus_types::{OperatorAction, OrderId, Sequence, SessionId, TradingPhase};
+use lotus_types::{OrderId, Sequence, SessionId, TradingPhase};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,11 +88,15 @@ impl Console {
             }
             Action::CancelOrder { symbol, session, order_id, reference } => {
                 let (symbol, order_id) = (symbol.parse()?, OrderId(order_id.parse()?));
-                let action =
-                    OperatorAction::CancelListedOrder { symbol, session, order_id, reference };
+                let (listing, timeout) = ((order_id, reference), crate::members::SEARCH_TIMEOUT);
                 ensure!(
-                    lotus_admin::execute_operator_action(&self.config, action, MARKET_TIMEOUT)? > 0,
-                    "Nothing was canceled: the order has ended or changed since it was listed."
+                    lotus_admin::cancel_listed_order(
+                        &self.config,
+                        (symbol, session),
+                        listing,
+                        timeout
+                    )?,
+                    "Nothing was canceled: the order has ended since it was listed, or another has had its id."
                 );
                 "The order is canceled.".to_owned()
             }

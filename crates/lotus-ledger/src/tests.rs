@@ -21,6 +21,7 @@ mod risk_controls;
 mod silent_commands;
 mod stops;
 mod sweep_positions;
+mod traced_orders;
 mod trade_cursors;
 mod used_request_ids;
 mod venue;

@@ -49,6 +49,18 @@ impl Node {
                     result = Err(MarketError::Superseded);
                     return None;
                 }
+                let action = match action {
+                    // Earlier rules find the order only if that event has given it its queue position.
+                    OperatorAction::CancelTracedOrder {
+                        symbol,
+                        session,
+                        order_id,
+                        sequence: reference,
+                    } if ledger.get_rules_version() < 5 => {
+                        OperatorAction::CancelListedOrder { symbol, session, order_id, reference }
+                    }
+                    action => action,
+                };
                 let observed_ids = Box::new(observed_ids.clone());
                 Some(Command::Protection(ProtectionCommand::OrderedAction {
                     command_id,

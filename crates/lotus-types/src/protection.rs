@@ -219,6 +219,18 @@ pub enum OperatorAction {
         /// The sequence number of the event that gave the order its queue position, apart from refills.
         reference: crate::Sequence,
     },
+    /// From rules version 5: like `CancelOrder`, for the order that a trace has shown, even if it has
+    /// been replaced since. The first attempt only starts to record the session's replaces.
+    CancelTracedOrder {
+        /// The instrument.
+        symbol: Symbol,
+        /// The owner.
+        session: SessionId,
+        /// The order's id after the event `sequence`.
+        order_id: OrderId,
+        /// The sequence number of its last report in the trace.
+        sequence: crate::Sequence,
+    },
 }
 
 /// Bounds the work of one command, during which its partition does nothing else. 0 means no limit.

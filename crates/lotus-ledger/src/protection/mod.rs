@@ -23,8 +23,8 @@ use crate::versioned::AddedIn;
 use limits::RiskTable;
 use lotus_types::{
     AppliedRequest, BreakAttempt, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction,
-    PartitionId, Price, ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request,
-    RiskGroupId, RiskLimits, RiskScope, Sequence, SessionId, Symbol, charge_reductions,
+    OrderId, PartitionId, Price, ProtectionAction, ProtectionEvent, RejectReason, ReportKind,
+    Request, RiskGroupId, RiskLimits, RiskScope, Sequence, SessionId, Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -304,16 +304,19 @@ impl Ledger {
             OperatorAction::CancelListedOrder { symbol, session, order_id, reference } => {
                 let order = (self.find_instrument(symbol))
                     .map(|index| step.read_book(index, |book| book.get_order(session, order_id)));
-                if order
-                    .transpose()?
-                    .flatten()
-                    .is_some_and(|order| order.get_stable_reference() == reference)
-                {
-                    let action = OperatorAction::CancelOrder { symbol, session, order_id };
-                    step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
-                    return self.apply_operator_action(action, requester, step);
-                }
-                self.complete_request(requester, 0, step);
+                let order = order.transpose()?.flatten();
+                let is_listed = order.is_some_and(|it| it.get_stable_reference() == reference);
+                self.cancel_found_order(
+                    (symbol, session),
+                    is_listed.then_some(order_id),
+                    requester,
+                    step,
+                )?;
+            }
+            OperatorAction::CancelTracedOrder { symbol, session, order_id, sequence } => {
+                let order_id =
+                    self.find_traced_order((symbol, session), (order_id, sequence), step)?;
+                self.cancel_found_order((symbol, session), order_id, requester, step)?;
             }
             OperatorAction::SetReferencePrice { symbol, price } => {
                 let is_set = self.set_reference_price(symbol, price, step)?;
@@ -324,6 +327,22 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    fn cancel_found_order(
+        &mut self,
+        (symbol, session): (Symbol, SessionId),
+        order_id: Option<OrderId>,
+        requester: Requester,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let Some(order_id) = order_id else {
+            self.complete_request(requester, 0, step);
+            return Ok(());
+        };
+        let action = OperatorAction::CancelOrder { symbol, session, order_id };
+        step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
+        self.apply_operator_action(action, requester, step)
     }
 
     fn end_sessions(

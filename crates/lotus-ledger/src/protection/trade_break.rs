@@ -1,13 +1,15 @@
 //! Breaks a trade. The ledger keeps no trades, so the command carries what a replay has found.
 //!
 //! If the instrument has had events since that replay, the ledger starts to record what a break
-//! depends on. The next attempt's replay ends within that recording, which completes it.
+//! depends on. The next attempt's replay ends within that recording, which completes it. The cancel
+//! of a traced order uses a recording in the same way.
 
 use super::ProtectionCommand;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
-    BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, ProtectionEvent,
-    ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, TargetState, Timestamp,
+    BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, OrderId,
+    ProtectionEvent, ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, TargetState,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -29,10 +31,32 @@ pub(crate) struct BreakState {
     original_sequences: Vec<Sequence>,
 }
 
+impl BreakState {
+    fn start_recording(
+        &mut self,
+        (symbol, trade_sequence): (Symbol, Sequence),
+        sessions: Vec<SessionId>,
+        start_sequence: Sequence,
+        now: Timestamp,
+    ) {
+        self.recordings.drain(..self.recordings.len().saturating_sub(MAX_RECORDING_COUNT - 1));
+        self.recordings.push(Recording {
+            symbol,
+            trade_sequence,
+            start_sequence,
+            end_time: crate::market::add_milliseconds(now, RECORDING_DURATION_MS),
+            last_trade_sequence: Sequence(0),
+            sessions,
+            changes: VecDeque::new(),
+        });
+    }
+}
+
 /// The effects of one instrument's events after `start_sequence` on the break of one trade.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recording {
     symbol: Symbol,
+    /// 0 if it serves the cancel of a traced order.
     trade_sequence: Sequence,
     start_sequence: Sequence,
     end_time: Timestamp,
@@ -251,23 +275,11 @@ impl Ledger {
         if start_sequence == *last_sequence {
             return Ok(true);
         }
-        let (recordings, key) = (&mut self.breaks.recordings, (*symbol, change.trade_sequence));
+        let (recordings, key) = (&self.breaks.recordings, (*symbol, change.trade_sequence));
         let recording = recordings.iter().find(|found| (found.symbol, found.trade_sequence) == key);
         let Some(recording) = recording else {
-            recordings.drain(..recordings.len().saturating_sub(MAX_RECORDING_COUNT - 1));
-            recordings.push(Recording {
-                symbol: *symbol,
-                trade_sequence: change.trade_sequence,
-                start_sequence,
-                end_time: crate::market::add_milliseconds(step.timestamp, RECORDING_DURATION_MS),
-                last_trade_sequence: Sequence(0),
-                sessions: sides
-                    .iter()
-                    .filter(|side| side.is_open())
-                    .map(|side| side.session)
-                    .collect(),
-                changes: VecDeque::new(),
-            });
+            let sessions = sides.iter().filter(|side| side.is_open()).map(|side| side.session);
+            self.breaks.start_recording(key, sessions.collect(), start_sequence, step.timestamp);
             return Ok(false);
         };
         lotus_types::charge_reductions(recording.changes.len() / 8);
@@ -280,6 +292,37 @@ impl Ledger {
             })?;
         }
         Ok(recording.start_sequence <= *last_sequence)
+    }
+
+    /// Returns the id of the live order that had `order_id` after its event `sequence`, if that is
+    /// certain. It makes sure that the session's later changes are recorded.
+    pub(super) fn find_traced_order(
+        &mut self,
+        (symbol, session): (Symbol, SessionId),
+        (order_id, sequence): (OrderId, Sequence),
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<Option<OrderId>, ApplyError> {
+        let Some(instrument) = self.find_instrument(symbol) else { return Ok(None) };
+        let (order, last_sequence) = step.read_book(instrument, |book| {
+            (book.get_order(session, order_id), book.get_last_sequence())
+        })?;
+        let key = (symbol, Sequence(0));
+        let mut recordings = self.breaks.recordings.iter();
+        let Some(Recording { start_sequence, changes, .. }) =
+            recordings.find(|it| (it.symbol, it.trade_sequence) == key && it.sessions == [session])
+        else {
+            self.breaks.start_recording(key, vec![session], last_sequence, step.timestamp);
+            return Ok(None);
+        };
+        lotus_types::charge_reductions(changes.len() / 8);
+        let mut changes = changes.iter().filter(|it| it.0 > sequence).map(|it| &it.1);
+        if *start_sequence <= sequence {
+            return Ok(changes.try_fold(order_id, |id, change| change.follow_order(id)));
+        }
+        // A remainder rests with the event after its last fill, at which no other order can have its id.
+        let is_unchanged = !changes.any(|change| change.names_order(order_id))
+            && order.is_some_and(|it| it.get_stable_reference().0 <= sequence.0.saturating_add(1));
+        Ok(is_unchanged.then_some(order_id))
     }
 
     fn report_break(

@@ -258,6 +258,14 @@ fn cancels_a_listed_order_but_not_a_later_one_with_its_id() {
     assert!(console.call_api("action", stale_cancel).unwrap_err().contains("Nothing was canceled"));
 
     assert_eq!(console.call_api("action", current_cancel).unwrap(), "The order is canceled.");
+    let replaced_cancel = enter_order("buy AAPL 10 9");
+    venue.run_command(&format!("order replace buy AAPL 1 10 9.01 --new-order-id 2 {RETRIES}"), 0);
+    venue.run_command(&format!("order new buy AAPL 7 9 --order-id 1 {RETRIES}"), 0);
+
+    assert_eq!(console.call_api("action", replaced_cancel).unwrap(), "The order is canceled.");
+
+    venue.run_command(&format!("order cancel buy AAPL 2 {RETRIES}"), 3);
+    venue.run_command(&format!("order cancel buy AAPL 1 {RETRIES}"), 0);
 }
 
 #[test]
