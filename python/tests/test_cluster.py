@@ -531,3 +531,22 @@ async def test_lists_a_good_till_date_and_an_at_the_close_order(venue):
         orders = await session.fetch_open_orders()
         actual = [(order.time_in_force, order.expire_date) for order in orders]
         assert actual == [(TimeInForce.GOOD_TILL_DATE, 47_482), (TimeInForce.AT_THE_CLOSE, 0)]
+
+
+async def test_keeps_an_unlisted_name_out_of_the_book_of_a_name_with_the_same_key(venue):
+    listed_name, name = "XYZ 270922C03800500", "XYZ 270319P01229500"
+    venue.run_command("admin", "list-instrument", listed_name, "--tick-size=1", "--lot-size=1")
+    prices = {"bid_price": 10_000, "offer_price": 0}
+    entry = MassQuoteEntry(symbol=name, bid_quantity=1, offer_quantity=0, **prices)
+
+    async with Session(venue.create_options(1), order_lifetime=5) as session:
+        # The gateway can learn of the listing after the command has returned.
+        while not isinstance(outcome := await session.cancel_order(name, Side.BUY, 1), Invalid):
+            await asyncio.sleep(0.01)
+        assert outcome.reason is RejectReason.UNKNOWN_SYMBOL
+        while isinstance((result := (await session.send_quotes([entry]))[0]).outcome, Refused):
+            await asyncio.sleep(0.01)
+        assert {it.reason for it in result.rejections} == {RejectReason.UNKNOWN_SYMBOL}
+        assert await session.fetch_open_orders() == []
+        with pytest.raises(ValueError, match="same key"):
+            await session.cancel_order(listed_name, Side.BUY, 1)

@@ -132,7 +132,7 @@ impl Subscriber {
                 self.connection
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
-            (true, ClientMessage::NameRequest { symbol }) => {
+            (true, ClientMessage::NameRequest { symbol, .. }) => {
                 self.connection.send(&ServerMessage::describe_symbol(symbol));
             }
             (true, ClientMessage::Subscribe { partition, from_number, count, generation_id }) => {

@@ -111,7 +111,7 @@ pub fn list_order_requests() -> Vec<ClientMessage> {
         ClientMessage::Heartbeat { client_time: 1 },
         ClientMessage::Logout,
         ClientMessage::Probe,
-        ClientMessage::NameRequest { symbol: Symbol([0x80; 8]) },
+        ClientMessage::NameRequest { symbol: Symbol([0x80; 8]), name_hash: 1 },
         ClientMessage::LostAlias { symbol: Symbol([0x80; 8]), order_id: OrderId(1) },
     ]);
     messages

@@ -41,6 +41,7 @@ mod requests;
 mod route;
 mod router;
 mod session;
+mod stated_names;
 mod throttle;
 mod undelivered;
 mod waiting_logins;

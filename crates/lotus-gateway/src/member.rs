@@ -67,6 +67,7 @@ pub(super) struct Member {
     pub aliases: Option<Box<Aliases>>,
     /// `None` until the first mass quote.
     pub quote_entries: Option<Box<super::quotes::QuoteEntries>>,
+    pub stated_names: Option<Box<super::stated_names::StatedNames>>,
     pub last_request_id: RequestId,
     /// The last mass cancel and kill switch engagement that were admitted beyond a full window.
     pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
@@ -127,6 +128,7 @@ impl Member {
             windows,
             aliases: None,
             quote_entries: None,
+            stated_names: None,
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),

@@ -2,6 +2,7 @@
 
 use super::presence::compute_native_timeouts;
 use super::session::{MESSAGES_PER_ACTIVATION, Session};
+use super::stated_names::StatedNames;
 use lotus_access::{Logout, authenticate};
 use lotus_protocol::{
     ClientMessage, FIRST_REQUEST_ID_RANGE, LogoutReason, ServerMessage, issue_first_request_id,
@@ -23,12 +24,20 @@ impl Session {
             if self.member.is_some() { MESSAGES_PER_ACTIVATION } else { 1 },
             #[inline(always)]
             |message, arrival_time| match (&mut self.member, message) {
-                (Some(member), ClientMessage::Request { request, expiry }) => {
+                (Some(member), ClientMessage::Request { mut request, expiry }) => {
+                    if let Some(names) = &member.stated_names {
+                        request.symbol = names.resolve_symbol(request.symbol);
+                    }
                     let expiry = if expiry == 0 { Time::MAX } else { Time(expiry) };
                     member.handle_request(&request, arrival_time, expiry);
                     Ok(())
                 }
-                (Some(member), ClientMessage::MassQuote { request_id, expiry, entries }) => {
+                (Some(member), ClientMessage::MassQuote { request_id, expiry, mut entries }) => {
+                    if let Some(names) = &member.stated_names {
+                        entries
+                            .iter_mut()
+                            .for_each(|it| it.symbol = names.resolve_symbol(it.symbol));
+                    }
                     let expiry = if expiry == 0 { Time::MAX } else { Time(expiry) };
                     member.handle_mass_quote(request_id, &entries, arrival_time, expiry);
                     Ok(())
@@ -58,7 +67,10 @@ impl Session {
                 member.send(&ServerMessage::Heartbeat { client_time, gateway_time });
                 member.update_gateway_list();
             }
-            (Some(member), ClientMessage::NameRequest { symbol }) => {
+            (Some(member), ClientMessage::NameRequest { symbol, name_hash }) => {
+                if name_hash != 0 {
+                    StatedNames::record_name(&mut member.stated_names, symbol, name_hash);
+                }
                 member.send(&ServerMessage::describe_symbol(symbol));
             }
             (Some(member), ClientMessage::LostAlias { symbol, order_id }) => {

@@ -282,8 +282,9 @@
     <field name="expiry" id="11" type="uint64" offset="16"/>
   </sbe:message>
 
-  <sbe:message name="NameRequest" id="13" blockLength="8" sinceVersion="3" description="Asks for the long name of a key, on either port">
+  <sbe:message name="NameRequest" id="13" blockLength="16" sinceVersion="3" description="Asks for the long name of a key, on either port">
     <field name="symbol" id="10" type="Symbol" offset="0"/>
+    <field name="name_hash" id="620" type="uint64" offset="8" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="MassQuote" id="14" blockLength="16" sinceVersion="3" description="Sets the session's quotes, with one request id for each partition of its entries">

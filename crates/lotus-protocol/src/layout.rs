@@ -244,7 +244,8 @@ define_codec! { ClientMessage
         request_id, symbol, action: Action::Protection(ProtectionAction::KillSwitchStatus),
     } }]
 
-    13 NameRequest { symbol: Symbol } = [Self::NameRequest { symbol }]
+    13 NameRequest { symbol: Symbol, name_hash: u64 = 0 }
+        = [Self::NameRequest { symbol, name_hash }]
 
     14 MassQuote { request_id: RequestId, expiry: u64 } + { entries: Vec<QuoteEntry> }
     = [Self::MassQuote { request_id, expiry, entries }]

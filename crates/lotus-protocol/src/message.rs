@@ -73,6 +73,9 @@ pub enum ClientMessage {
     NameRequest {
         /// The key.
         symbol: Symbol,
+        /// The [hash](Symbol::find_name_hash) of the name that this connection's later requests mean
+        /// by the key, or 0. If another name has the key, they count as unlisted.
+        name_hash: u64,
     },
     /// Precedes a cancel or replace that names the new id of a replace which this connection has not
     /// carried. If that has failed, a cancel of the id is then refused instead of rejected.

@@ -121,7 +121,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             ClientMessage::Heartbeat { client_time: numbers[0] },
             ClientMessage::Logout,
             ClientMessage::Probe,
-            ClientMessage::NameRequest { symbol },
+            ClientMessage::NameRequest { symbol, name_hash: numbers[0] },
             ClientMessage::LostAlias { symbol, order_id },
             ClientMessage::MassQuote {
                 request_id: RequestId(numbers[2]),

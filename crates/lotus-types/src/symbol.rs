@@ -135,6 +135,13 @@ impl Symbol {
         self.has_long_name() && names::find_name(self).is_none()
     }
 
+    /// Returns the 64-bit FNV-1a hash of a long name that the process knows. It tells two names of a
+    /// product apart, whose keys have only 40 bits of it.
+    pub fn find_name_hash(self) -> Option<u64> {
+        let name = self.has_long_name().then(|| names::find_name(self)).flatten();
+        name.map(|name| compute_hash(name.as_bytes()))
+    }
+
     /// Remembers `name` for the life of the process. Returns false unless it is this key's long name.
     pub fn record_name(self, name: &str) -> bool {
         let name = Name::from(name).ok().filter(|name| Self::compute_long_key(name) == Some(self));

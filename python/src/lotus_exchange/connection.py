@@ -7,7 +7,7 @@ import random
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Self, TypeVar
@@ -151,7 +151,7 @@ class Connection:
     def __init__(self, stream: Stream) -> None:
         self._stream = stream
         self._input = bytearray()
-        self._names = NameResolver(self.send_message)
+        self.names = NameResolver(self.send_message)
         self._deferred_frames = bytearray()
         self._has_discarded_frames = False
         self._remaining_batch_length = 0
@@ -196,7 +196,7 @@ class Connection:
         return (
             bool(self._deferred_frames)
             or self._has_discarded_frames
-            or self._names.has_messages()
+            or self.names.has_messages()
             or not self._is_reading
             or self._stream.has_unread_input()
         )
@@ -206,6 +206,11 @@ class Connection:
         self._stream.write(encode_message(message))
         self._has_sent_since_heartbeat = True
 
+    def state_names(self, symbols: Iterable[str]) -> None:
+        """Tells the venue which long names the next requests mean, unless it knows that."""
+        if statements := self.names.take_statements(symbols):
+            self._stream.write(b"".join(map(encode_message, statements)))
+
     async def receive_message(self, should_defer: Callable[[], bool] = lambda: False) -> Message:
         """Returns the next message. A `Logout` raises `LoggedOutError`.
 
@@ -213,16 +218,14 @@ class Connection:
         Reading never pauses, because unread input would hide a failure. A temporary failure drops
         the deferred messages, so the caller must log in again from its own position.
         """
-        while (message := self._names.take_message()) is None:
+        while (message := self.names.take_message()) is None:
             try:
                 message = await self._receive_next(should_defer)
             except LoggedOutError as error:
-                if is_temporary(error) or (message := self._names.take_message(True)) is None:
+                if is_temporary(error) or (message := self.names.take_message(True)) is None:
                     raise
                 break
-            if message.TEMPLATE_ID in _CONTROL_TEMPLATE_IDS or not self._names.hold_message(
-                message
-            ):
+            if message.TEMPLATE_ID in _CONTROL_TEMPLATE_IDS or not self.names.hold_message(message):
                 break
         return message
 

@@ -46,6 +46,12 @@ _MAX_SKIPPED_BACKOFF = 0.02
 _START_TIMEOUT = 1.0
 
 
+def _list_symbols(request: Request) -> list[str]:
+    if isinstance(request, MassQuote):
+        return [entry.symbol for entry in request.entries]
+    return [request.symbol]
+
+
 class FailoverSession(Client[SessionEvent]):
     """The connection logic of `Session`, which documents the parameters."""
 
@@ -88,6 +94,7 @@ class FailoverSession(Client[SessionEvent]):
         self._order_deadline_ns = 0
         self._has_raised_epoch = False
         self._is_logging_out = False
+        self._confirmed_names: set[str] = set()
 
     def get_position(self) -> SessionPosition:
         """Returns the position after the events received so far. Save it after handling them."""
@@ -163,6 +170,7 @@ class FailoverSession(Client[SessionEvent]):
             return
         if lost_alias := self._ledger.renames.take_lost_alias(request, self._ledger.login_epoch):
             self._connection.send_message(lost_alias)
+        self._connection.state_names(_list_symbols(request))
         self._connection.send_message(request)
         self._ledger.add_request(request, outcome)
         self._monitor.watch_requests()
@@ -359,6 +367,7 @@ class FailoverSession(Client[SessionEvent]):
             site_proof=self._site_proof,
             partitions=partitions,
         )
+        connection.names.confirmed_names = self._confirmed_names
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
         self._ledger.accept_login(accepted.partition_count, accepted.first_request_id)

@@ -358,6 +358,7 @@ class NameRequest:
 
     TEMPLATE_ID: ClassVar[int] = 13
     symbol: Symbol
+    name_hash: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -1,14 +1,18 @@
-"""Holds a connection's messages until the long names of their keys are known."""
+"""Holds a connection's messages until the long names of their keys are known.
+
+It also has the venue check each long name that a session trades, because two can have one key.
+"""
 
 import dataclasses
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from .codec import Message
 from .messages import InstrumentName, NameRequest
-from .symbols import decode_symbol, encode_symbol, is_key_text
+from .symbols import compute_hash, decode_symbol, encode_symbol, is_key_text, is_long_name
 
 # A node without a name may have been lagging, so the request is repeated after this many seconds.
 _EMPTY_ANSWER_LIFETIME = 1.0
@@ -22,6 +26,19 @@ class NameResolver:
         self._held_messages: deque[Message] = deque()
         # When each requested key's answer expires. It is infinite until the answer arrives.
         self._expiry_times: dict[str, float] = {}
+        self._stated_names: set[str] = set()
+        self.confirmed_names: set[str] = set()
+        """The names that the venue has answered with. A session's connections share them."""
+
+    def take_statements(self, symbols: Iterable[str]) -> list[NameRequest]:
+        """Returns the messages that must precede a request for `symbols`."""
+        requests = []
+        for name in dict.fromkeys(filter(is_long_name, symbols)):
+            if name not in self.confirmed_names and name not in self._stated_names:
+                encode_symbol(name)  # This fails for an invalid one before any is recorded.
+                requests.append(NameRequest(symbol=name, name_hash=compute_hash(name.encode())))
+        self._stated_names.update(request.symbol for request in requests)
+        return requests
 
     def has_messages(self) -> bool:
         """Returns whether any message is held."""
@@ -31,7 +48,10 @@ class NameResolver:
         """Takes `message` if it is an answer or must wait for one. Returns whether it did."""
         symbol = getattr(message, "symbol", "")
         if isinstance(message, InstrumentName):
-            encode_symbol(message.name)  # This remembers it.
+            # This remembers it, unless the application means another name by its key.
+            with suppress(ValueError):
+                encode_symbol(message.name)
+                self.confirmed_names.add(message.name)
             key_text = f"#{encode_symbol(symbol).hex()}"
             self._expiry_times[key_text] = time.monotonic() + _EMPTY_ANSWER_LIFETIME
             return True

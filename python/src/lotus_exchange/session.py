@@ -201,6 +201,8 @@ class Session(FailoverSession):
         # An invalid value fails the call before any part is sent, and no part spends its lifetime
         # waiting for the encoding of the others.
         parts = list(map(EncodedEntries, split_entries(entries, self._ledger.get_partition)))
+        if self._connection is not None:
+            self._connection.state_names(entry.symbol for part in parts for entry in part)
         requests = self._submit_batch(MassQuote, [{"entries": part} for part in parts])
         return await asyncio.gather(*map(self._receive_quote_result, parts, requests))
 

@@ -28,7 +28,8 @@ def encode_symbol(symbol: str) -> bytes:
     name_hash, product_hash = (compute_hash(it.encode()) for it in (symbol, symbol.split(" ")[0]))
     number = name_hash & ~0xFFFFFF | product_hash & 0xFFFF3F | 0x80
     key = number.to_bytes(_KEY_LENGTH, "little")
-    _long_names[key] = symbol
+    if (known_name := _long_names.setdefault(key, symbol)) != symbol:
+        raise ValueError(f"{symbol!r} has the same key as {known_name!r}")
     return key
 
 
@@ -37,6 +38,11 @@ def decode_symbol(key: bytes) -> str:
     if key[0] & 0x80:
         return _long_names.get(key) or f"#{key.hex()}"
     return key.rstrip(b"\0").decode("latin-1")
+
+
+def is_long_name(symbol: str) -> bool:
+    """Returns whether the key of `symbol` is a hash, which another name can have too."""
+    return len(symbol) > _KEY_LENGTH and symbol[0] != "#"
 
 
 def is_key_text(symbol: str) -> bool:

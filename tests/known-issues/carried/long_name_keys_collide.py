@@ -28,15 +28,13 @@ def check_case(directory: Path, is_control: bool) -> tuple[bool, str, str]:
         )
         orders = json.loads(cluster.run_command("admin orders --json").stdout)["orders"]
         symbols = [order["symbol"] for order in orders]
+        require_condition(not symbols, f"the order has entered {symbols}")
         listing = cluster.run_command(
             "admin list-instrument --tick-size 0.01 --lot-size 1", name, check=False
         )
         require_condition(listing.returncode == 0 or "same key" in listing.stderr, listing.stderr)
-        return (
-            not symbols and listing.returncode == 0,
-            "the order is not accepted, and the listing succeeds",
-            f"orders in {symbols}; {(listing.stdout + listing.stderr).strip()}",
-        )
+        output = (listing.stdout + listing.stderr).strip()
+        return listing.returncode == 0, "the listing succeeds", output
 
 
 run_case(check_case)

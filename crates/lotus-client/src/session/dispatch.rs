@@ -8,7 +8,7 @@ use lotus_types::RefuseReason;
 impl crate::NameLookup for SessionState {
     fn request_name(&mut self, _: u64, symbol: lotus_types::Symbol) {
         if let Phase::LoggedIn { connection, .. } = self.phase {
-            self.commands.send(connection, &ClientMessage::NameRequest { symbol });
+            self.commands.send(connection, &ClientMessage::NameRequest { symbol, name_hash: 0 });
         }
     }
 
@@ -52,6 +52,7 @@ impl SessionState {
             }
             (_, ServerMessage::InstrumentName { symbol, name }) => {
                 self.unknown_keys.record_answer(now, *symbol, name);
+                self.stated_names.record_answer(*symbol, name);
                 true
             }
             (_, ServerMessage::MoveRequest) => {

@@ -80,6 +80,7 @@ pub struct SessionState {
     selector: GatewaySelector,
     held: HeldRequests,
     unknown_keys: crate::names::UnknownKeys,
+    stated_names: crate::names::StatedNames,
     /// The session has lost or left a connection, and has not logged in or stopped since.
     is_moving: bool,
     /// The last timer would have left the gateway, but was not permitted to connect.
@@ -130,6 +131,7 @@ impl SessionState {
                 GatewayDirectory::new(options.gateways.clone()),
             ),
             unknown_keys: Default::default(),
+            stated_names: Default::default(),
             held: HeldRequests::default(),
             is_moving: false,
             is_departure_delayed: false,

@@ -168,6 +168,13 @@ impl SessionState {
                 renames.record_replace(&request, Some(connection.0));
             }
         }
+        for symbol in entries.iter().map(|entry| entry.symbol).chain([request.symbol]) {
+            if symbol.has_long_name()
+                && let Some(statement) = self.stated_names.take_statement(symbol, *connection)
+            {
+                self.commands.send(*connection, &statement);
+            }
+        }
         let (request_id, expiry) = (request.request_id, expiry.unwrap_or(0));
         let message = match entries.is_empty() {
             true => ClientMessage::Request { request, expiry },

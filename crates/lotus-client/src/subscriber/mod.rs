@@ -57,7 +57,7 @@ impl crate::NameLookup for SubscriberState {
             self.channels[usize::from(symbol.get_partition(partition_count).0)].get_link_index();
         let mut indexes = sender.into_iter().chain(0..self.links.len());
         if let Some(index) = indexes.find(|&index| self.links[index].is_logged_in()) {
-            let request = lotus_protocol::ClientMessage::NameRequest { symbol };
+            let request = lotus_protocol::ClientMessage::NameRequest { symbol, name_hash: 0 };
             self.links[index].send_request(&request, &mut self.commands);
         } else if let Some(link) = self.links.iter_mut().find(|link| link.is_available(now)) {
             link.connect(now, &self.options, &mut self.commands);
