@@ -19,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A recall that has lasted this long is aborted, because a partition or its command has failed.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// So is one that holds the partitions for this long after their answers.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(250);
 /// The answers in one commit. Each can hold a plan of a month.
 const ANSWER_BATCH_LENGTH: usize = 12;
 
@@ -84,7 +86,11 @@ impl DayIssuer {
     fn issue_days(&mut self, register: &mut DayRegister, now: Time) -> Option<()> {
         if let Some(recall) = register.recall {
             self.recall_deadline.take_if(|(previous, _)| *previous != recall);
-            if now >= self.recall_deadline.get_or_insert((recall, now + RECALL_TIMEOUT)).1 {
+            let (_, deadline) = self.recall_deadline.get_or_insert((recall, now + RECALL_TIMEOUT));
+            if self.days.is_holding_for_command(recall) {
+                *deadline = (*deadline).min(now + HOLD_TIMEOUT);
+            }
+            if now >= *deadline {
                 tracing::warn!(?recall, "aborting a change of the trading days");
                 return register.recall.take().map(drop);
             }

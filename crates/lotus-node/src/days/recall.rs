@@ -15,6 +15,19 @@ impl Days {
         ids.filter(|id| !omitted_ids.contains(id))
     }
 
+    /// Returns whether `recall` keeps the partitions from trading, although all that have a leader
+    /// have answered it.
+    pub(super) fn is_holding_for_command(&self, recall: Recall) -> bool {
+        let RecallPurpose::Schedule { hold_time: Some(hold_time), .. } = recall.purpose else {
+            return false;
+        };
+        self.find_time().is_some_and(|now| now >= hold_time)
+            && self.iterate_partitions(&[]).all(|id| {
+                self.peers.get_leader(GroupId(id)).is_none()
+                    || self.find_answer(id, recall).is_some()
+            })
+    }
+
     /// Submits a recall for `purpose`, which replaces any that `register` has.
     pub(super) fn start_recall(&self, register: &DayRegister, purpose: RecallPurpose) -> String {
         // The compare-and-set makes this version higher than the id of any earlier recall.

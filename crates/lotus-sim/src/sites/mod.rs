@@ -345,8 +345,10 @@ impl Sites {
         // The check runs only this site, whose restarted nodes need the other one's answer.
         self.wait_until(|sites| {
             let site = &mut sites.sites[sites.client_site];
-            let is_waiting = (0..site.nodes.len())
-                .any(|host| call_node(site, (host, None), Node::is_waiting_for_site) == Some(true));
+            let is_waiting = (0..site.nodes.len()).any(|host| {
+                call_node(site, (host, None), Node::get_site_status)
+                    .is_none_or(|status| status.record.is_none() || status.is_waiting)
+            });
             (!is_waiting).then_some(()).ok_or("a node waits for the other site".into())
         })?;
         let [first, second] = &mut self.sites;

@@ -244,7 +244,11 @@ fn send_change(
     let client = AdminClient::for_cluster(config, config.nodes[node].admin_address);
     let request = ChangeRequest { command_id, base_version, first_index: 0, changes: vec![change] };
     match lotus_testing::retry_until_ok(|| client.post_json("/reference/changes", &request)) {
-        ChangeResponse::Committed { .. } => None,
+        ChangeResponse::Committed { version, .. } => {
+            // A command that starts earlier would rightly find the record changed.
+            lotus_testing::wait_until(|| fetch_version(venue) >= version);
+            None
+        }
         ChangeResponse::Rejected(reason) => Some(reason),
     }
 }

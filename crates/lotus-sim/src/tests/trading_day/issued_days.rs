@@ -95,7 +95,7 @@ fn start_recall(simulation: &mut Simulation, node: usize) -> Verdict {
 }
 
 /// Lets every partition answer both recalls of a command, which does not commit yet.
-fn advance_to_hold(simulation: &mut Simulation, node: usize) -> Verdict {
+pub(super) fn advance_to_hold(simulation: &mut Simulation, node: usize) -> Verdict {
     (0..2).try_for_each(|_| {
         assert!(simulation.poll_settings_command(create_command(node)).is_err());
         simulation.run_for(150 * MILLISECOND)
@@ -129,9 +129,9 @@ fn opens_the_original_day_once_the_recall_of_an_abandoned_command_is_aborted() {
         run_until(simulation, 4 * SECOND)?;
         advance_to_hold(simulation, 0)?;
 
-        run_until(simulation, 8500 * MILLISECOND)?;
+        run_until(simulation, 8100 * MILLISECOND)?;
         assert_days(simulation, (2, 1, Closed));
-        run_until(simulation, 9500 * MILLISECOND)?;
+        run_until(simulation, 8500 * MILLISECOND)?;
         assert_days(simulation, (2, 1, Continuous));
         run_until(simulation, 21 * SECOND)
     });
@@ -169,7 +169,7 @@ fn known_issue_recalled_day_waits_for_control_group() {
 
         simulation.start_fault(&cut);
 
-        // The control group aborts the recall at 9 s.
+        // The control group aborts the recall just after 8 s.
         run_until(simulation, 9900 * MILLISECOND)?;
         let status = simulation.get_market_status(partition).unwrap();
         let is_waiting = (status.phase, status.wait_cause) == (Closed, Some(WaitCause::Recalled));

@@ -1,6 +1,8 @@
 //! All partitions follow the same hours, unless the operator has omitted some from a change.
 
-use super::issued_days::{PARTITIONS, create_command, create_cut, execute_command};
+use super::issued_days::{
+    PARTITIONS, advance_to_hold, create_command, create_cut, execute_command,
+};
 use super::outages::*;
 use super::*;
 use crate::days::SettingsCommand;
@@ -128,4 +130,20 @@ fn ends_the_day_everywhere_or_nowhere_if_a_partition_answers_after_the_old_end()
             run_until(simulation, 17 * SECOND)
         });
     }
+}
+
+#[test]
+fn trades_again_within_half_a_second_if_the_command_of_an_immediate_end_is_abandoned() {
+    run_cluster((6, 2), schedule_ends([14, 2]), |simulation| {
+        let list_phases =
+            |simulation: &Simulation| PARTITIONS.map(|id| get_day_and_phase(simulation, id).1);
+        run_until(simulation, 4 * SECOND)?;
+
+        advance_to_hold(simulation, 0)?;
+
+        assert_eq!(list_phases(simulation), [Halted; 2]);
+        simulation.run_for(350 * MILLISECOND)?;
+        assert_eq!(list_phases(simulation), [Continuous; 2]);
+        run_until(simulation, 17 * SECOND)
+    });
 }

@@ -3,6 +3,7 @@
 mod claims;
 mod rejoin;
 mod secrets;
+mod slow_disk;
 
 use crate::common::{LOTUS, Workspace, format_output};
 use crate::venue::*;

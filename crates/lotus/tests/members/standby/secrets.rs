@@ -124,6 +124,34 @@ fn confirms_a_revocation_only_once_a_promotion_would_keep_it() {
 }
 
 #[test]
+fn confirms_no_revocation_whose_record_the_standby_site_has_without_its_cancels() {
+    let sites = Sites::start_primary("--partitions 1 --nodes 5");
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    sites.start_standby();
+    sites.wait_until_synchronized("west");
+    let west = LocalCluster::open(&sites.0.get_path("west")).unwrap();
+    let status = lotus_admin::ClusterStatus::fetch(west.get_config(), TIMEOUT);
+    // The control group keeps three of its five voters.
+    let replicas = Vec::from_iter(status.partitions[0].replicas.iter().map(|it| it.node));
+    west.stop_nodes(&replicas[..2]).unwrap();
+    let revocation = "admin revoke-login 1 --dir east";
+
+    retry_until_ok(|| {
+        let has_record = run("admin logins --dir west").contains("revoked");
+        let output = sites.0.create_command(&format!("{revocation} --timeout 2")).output().unwrap();
+        let text = format_output(&output);
+        assert!(!output.status.success(), "{text}");
+        (has_record && text.contains("not confirmed on the standby")).then_some(()).ok_or(text)
+    });
+
+    run("up --dir west --detach");
+    run(revocation);
+    sites.kill_site("east");
+    sites.promote_site("west");
+    assert!(run("admin orders --dir west").contains("0 of 0 open orders"));
+}
+
+#[test]
 fn confirms_a_repeated_apply_files_only_once_the_standby_site_has_its_revocation() {
     let sites = Sites::start(1);
     sites.kill_site("west");

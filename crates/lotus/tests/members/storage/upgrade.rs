@@ -198,9 +198,10 @@ fn lower_manifest_version(data_directory: &Path) {
 #[test]
 fn counts_no_upgraded_node_that_has_stopped_again() {
     let workspace = Workspace::new();
-    workspace.run_command("up --dir five --detach --nodes 5 --partitions 1");
-    workspace.run_command("down --dir five");
-    let cluster = LocalCluster::open(&workspace.get_path("five")).unwrap().with_executable(LOTUS);
+    workspace.run_command("up --dir cluster --detach --nodes 5 --partitions 1");
+    workspace.run_command("down --dir cluster");
+    let cluster =
+        LocalCluster::open(&workspace.get_path("cluster")).unwrap().with_executable(LOTUS);
     for node in cluster.get_node_ids() {
         lower_manifest_version(&cluster.get_config().nodes[usize::from(node)].data_directory);
         fs::write(cluster.get_log_file(node), "").unwrap();

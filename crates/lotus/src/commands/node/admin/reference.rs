@@ -12,13 +12,14 @@ use lotus_placement::Change;
 use lotus_types::{FirmId, PartitionId, RiskGroupId, RiskScope, SessionId, Symbol};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const MAX_CHANGES_LENGTH: usize = MAX_CHANGE_COUNT << 10;
 /// The logins that the scheduler thread looks up in one step.
 const LOGIN_BATCH_LENGTH: usize = 128;
-/// A change waits this often, for this long, until the node has applied the earlier ones.
-const ATTEMPT_COUNT: usize = 500;
+/// A change waits this long until the node has applied the earlier ones, and for a recall.
+const PREPARE_TIMEOUT: Duration = Duration::from_millis(1500);
+const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) fn create_routes() -> Router<Api> {
@@ -42,7 +43,9 @@ async fn submit_changes(
     let request = Arc::new(request);
     let (change_count, first_change) = (request.changes.len(), request.changes.first());
     tracing::info!(change_count, ?first_change, "an operator sent changes of reference data");
-    for _ in 0..ATTEMPT_COUNT {
+    let mut cause = "the node is fetching the reference data".to_owned();
+    let deadline = Instant::now() + PREPARE_TIMEOUT;
+    while Instant::now() < deadline {
         let request = request.clone();
         match api.execute(move |running| running.node.prepare_reference_changes(&request)).await? {
             Some(Ok(prepared)) => {
@@ -52,13 +55,15 @@ async fn submit_changes(
             Some(Err(PrepareError::Rejected(cause))) => {
                 return Ok(Json(ChangeResponse::Rejected(cause)));
             }
-            Some(Err(PrepareError::Waiting(cause))) => {
-                return Err((StatusCode::SERVICE_UNAVAILABLE, cause));
+            // A recall can hold the partitions, so its commit does not wait for another request.
+            Some(Err(PrepareError::Waiting(wait_cause))) => {
+                cause = wait_cause;
+                tokio::time::sleep(RECALL_POLL_INTERVAL).await;
             }
             None => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }
-    Err((StatusCode::SERVICE_UNAVAILABLE, "the node is fetching the reference data".to_owned()))
+    Err((StatusCode::SERVICE_UNAVAILABLE, cause))
 }
 
 /// What the commands of release 0.4.0 call.
