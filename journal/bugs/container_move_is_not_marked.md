@@ -11,3 +11,11 @@ Status: narrowed
   - Rejected: always using the boot id. Every `resume-without` after a power cut would need the option, and an option that is always given no longer makes anyone check.
   - A copy of the whole machine that keeps even those addresses equals a reboot in every byte. It is a restored copy, which `--disks-are-current` [denies falsely](resume_without_trusts_old_disks.md).
 - **Tests.** `distinguishes_clones_with_one_machine_id`, `marks_a_copy_at_the_same_path_as_moved` and `reads_no_machine_id_from_a_missing_or_empty_file`. The overlay case has no test, and no real clone was tried. The known-issue script `container_move_is_not_marked.py` shows the clone that keeps its addresses.
+
+## Second reading
+
+Verdict: holds.
+
+- The clone has the bytes and identity of a rebooted machine, so it cannot mark the move. The first machine and node 0 are silent during the resumption, and later see two crashed processes.
+- The boot id differs after a reboot too. An equal boot id without a record would catch the script's stand-in, but no real clone. A record that expires would make a crashed process wait, and would not cover a quick return.
+- Only the operator knows, and `--disks-are-current` is required in both runs. So this is a case of [a false statement](resume_without_trusts_old_disks.md), provided that the statement clearly includes a clone.

@@ -17,3 +17,11 @@ Status: open for several reverted sectors of one write, for which no fix exists 
 - **No fix exists for a whole write, unless a commit has two.** Node C is down. In the first run, A and B lose power just before they write a trade. In the second they sync and acknowledge it, lose power within 100 ms, and both writes read as their earlier contents, as the tester's script arranges and as a disk with 4 KiB sectors would lose them. All three nodes then have the same bytes. The first run must trade on, and the second must wait.
   - A second synced write before each acknowledgement would separate them, and double the disk's share of the latency. Reverting both is [the loss to old disks](old_disks_lose_orders_unnoticed.md).
 - **Tests.** `completes_a_last_write_of_which_one_sector_reads_as_its_earlier_contents`, `reports_each_sector_of_the_last_write_that_reads_as_erased`, `reports_corruption_of_any_length_in_each_sector_of_the_last_write`, `reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment` and `reuses_no_segment_with_a_corrupt_unused_sector` in `lotus-journal`.
+
+## Second reading
+
+Verdict: holds in part.
+
+- For one synced write before each acknowledgement, the argument holds, also for two or more sectors of a longer write: the first run then loses power during that write, and must trade on. More parity only raises the count. A record that is written ahead, or beside the entry in the same sync, is equal in both runs.
+- The loss of only the *last* write has the fix that is named above, a second sync. It moves the bound from one reverted write to two, for a sync on every commit, and was not built.
+- What no design survives: two disks that revert everything that they have synced since the order arrived.

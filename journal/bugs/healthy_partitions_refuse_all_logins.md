@@ -12,3 +12,10 @@ Status: open
   have revoked its secret, and a partition on this side would execute its orders. Only the refusal prevents that.
 - **Test.** `is_not_isolated_when_half_of_the_groups_stop` in crates/lotus-transport/tests/transport/detection.rs.
   tests/known-issues/cluster/healthy_partitions_refuse_all_logins.py now stops six of nine nodes, and shows what remains.
+
+## Second reading
+
+Verdict: holds in part.
+
+- If the survivors lack the control group's quorum, it holds. The silent side may have revoked the secret, and a cut-off node must send such a connection no reports, so the refusal is the safe answer.
+- If they have that quorum, no revocation can exist elsewhere. The only conflict is then with `Move`, and the rejected design resolves it: accept a session that returns after a `Move`. That part has a fix.

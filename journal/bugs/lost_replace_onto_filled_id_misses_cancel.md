@@ -18,3 +18,10 @@ Status: open. The account below did not end it: if a lost FIX replace reuses the
 - **Tests.** `cancels_the_order_of_a_lost_replace_onto_an_id_that_an_earlier_request_has_filled` and `refuses_a_cancel_if_a_fill_of_its_id_may_precede_a_lost_replace` in
   `crates/lotus-sim/src/tests/fix_requests.rs`.
   `known_issue_lost_replace_onto_filled_id_misses_cancel` there asks for the cancel, and is expected to fail.
+
+## Second reading
+
+Verdict: holds in part.
+
+- The venue cannot know whether the cancel means A, so it must not remove A, and must not say that the order is gone. The expected failure asks for the removal, and no fix exists for that.
+- It does not follow that the refusal must be *retryable*. A final rejection that names the ambiguous `ClOrdID`, and states no order's status, is right in both runs. So `Overloaded` for ever has a fix.

@@ -11,3 +11,11 @@ Status: open
   - Making the caches equal with a preceding command. No command of version 4 builds or drops a depth without a report.
   - Refusing such purchases until the finalization. The leader cannot know the book at the command's turn, so it would refuse every market purchase with cancel-resting of a firm with both limits, although most have one outcome.
 - **Test.** `known_issue_market_purchase_diverges_before_finalization` in `lotus-ledger`.
+
+## Second reading
+
+Verdict: holds in part.
+
+- For a command that a leader of 0.4.0 has logged, and whose output no digest, snapshot or recorded chunk shows, it holds. It applies unchanged to the purchase at the close.
+- It does not cover a leader of this release, which chooses what it proposes. That can refuse the purchase while the outcome may depend on the cache. The third design above is such a fix, and was rejected for its cost alone. It need not refuse a firm that has no offer in that book and no request in flight.
+- Nor does it cover a replay with later evidence, for which the first design is a fix.

@@ -9,3 +9,10 @@ Status: open; no fix exists in protocol 3
   never trade with each other. The logins, the orders and the log are the same. The venue decides for the second, because a canceled order is reported and can be sent again, and a trade is final.
   Clients that name no group always trade with each other. Telling the runs apart needs a new field or setting that says whose number it is.
 - **Test:** `known_issue_named_self_trade_group_spans_clients` in `crates/lotus-ledger/src/tests/market_purchases.rs`, which is expected to fail.
+
+## Second reading
+
+Verdict: refuted, because only one of the runs has a promise.
+
+- The rule book of 0.4.0 applies self-trade prevention to two orders of one firm with the same named group, from any session. So the cancel is required in the second run, and nothing requires a trade in the first. The clients get one by naming no group, or different ones.
+- If the first run is to be supported, a setting of the firm that scopes the numbers to each risk group separates the runs, and needs no change of protocol 3. That is a feature.

@@ -7,3 +7,11 @@
   - A member can be right without a change of the venue, and the manual now has that rule: a `News` whose upper number lies in the range of a later, standing one is void itself. A member with that rule agreed with the drop copy after restores of the older and the newer backup, of the newer, older and newer one, and of the older, the newer and a backup of the first restored cluster. A program that follows the manual of 0.2.0 stays wrong, so the changelog of 0.4.0 asks members to add the rule.
   - Recording each restore beside the backup or the secrets misses copies and other machines, and could only refuse the backup that loses less.
 - **Test.** None remains: the expected failure modeled a program of 0.2.0, and was removed with that step of the changelog.
+
+## Second reading
+
+Verdict: holds in part.
+
+- No node can detect the first restore: the backup is older than it, and a `Logon` with 141=Y has nothing of the session's past.
+- The operator knows of it. A required statement at `restore`, which names the older backup, would let the cluster void the reports between the two backups and send them under new numbers. That is a fix for a program that reads each `News` alone, and changes trade ids only in the second run. It was not built.
+- "No message says so" is wrong for a program that follows the manual of 0.4.0: the second `News` says so by its range. The known-issue script models an earlier program.

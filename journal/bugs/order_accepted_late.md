@@ -13,3 +13,11 @@ Status: open
   sequenced up to 3 ms after its deadline. Every sleep now lasts at most 450 µs and dates input to its start, which assumes nothing. An idle node of a debug build
   now uses 11 to 13% of a core instead of 9 to 11%.
 - **Tests.** `dates_no_event_after_its_time_if_a_stall_follows_it` for the idle node. The known-issue script `order_accepted_late.py` shows the late acknowledgement.
+
+## Second reading
+
+Verdict: holds in part.
+
+- For the acknowledgement it holds. A stall after the last check delays the message in any protocol, and the order may already have traded. `Pending` and a second commit do not bound that.
+- For a fast clock it holds too: both directions of a delay give the same timestamps.
+- The first 100 ms are a chosen allowance, which no argument forces. With a right clock the gateway sees that delay. Counting it is a fix, at the price that a member 100 ms away, instead of 200 ms, can enter no order.

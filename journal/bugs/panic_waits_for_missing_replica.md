@@ -13,6 +13,7 @@ Status: open
   - A vote must outlast its process. Otherwise A votes, restarts with a repaired binary and forms a majority with C, while the leader skips on the votes of A and B. That needs a new stored record.
   - It adds stops. With one replica down, the leader acknowledges nothing while the other standby rebuilds its state or falls behind in applying. Today it needs only that standby's disk, as F3 promises. Such a rebuild follows every restart and catch-up, whereas this bug needs a defect in the book.
 - **If C never received the command.** A leader could know that, but not that it stays so. C can return while the skip record is in flight, fetch the command from either replica, and apply it before the record arrives, because a commit index reaches it in steps. Preventing that needs a barrier in replication: no replica may reveal a commit index between the command and its skip record. It was not built, and would not cover a replica that fails after the command was sent.
+- **Second reading.** Verdict: refuted as a proof that no fix exists. The two runs show only that a majority is unsafe while replicas publish at once, and the protocol above is a fix with a cost. An operator's statement that C is stopped and ran the same binary would be a cheaper one. Healing already skips without C's vote, so the second run applies to it too if C stays cut off for that long.
 - **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
 - **Meanwhile** `backup`, `journal verify` and `journal export` fail with an error. No replay can pass that command until its skip is decided.

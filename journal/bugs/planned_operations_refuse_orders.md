@@ -20,3 +20,11 @@ Status: open
   takes stock QuickFIX over a second. The last two leave the member without an answer for longer, and one commit is the least that the refusals can last.
 - **Not fixed.** No defect was found, so no change was tried.
 - **Test.** The known-issue script `planned_operations_refuse_orders.py`. An idle release build of its three nodes passes. A debug build on a busy host misses 5 ms also without the trigger.
+
+## Second reading
+
+Verdict: holds for the FIX refusals at a stop; the missed 5 ms have no proof.
+
+- The connection must end with its machine, and FIX 4.4 has no message that pauses a sender. Waiting for an instant without a request in flight is unbounded for a busy session. Closing the receive window only queues the orders silently in the member's socket.
+- Passing the socket to a new process would cover neither a drain nor a reboot, and would hold the orders during the start.
+- A retryable refusal for one commit is therefore the least harm, and is no late acceptance.

@@ -11,3 +11,11 @@ Status: open
 - **No fix keeps all three promises.** A leads, C is unreachable from A, and B stops cleanly; its disk is copied. In the first run C is dead, and B reboots and meets A, so they must trade. In the second C was only cut off from A. B reboots, reaches only C, and the operator correctly runs `resume-without A`. B and C acknowledge an order. C dies, B reboots with the copy, and meets A. A and B have the same disks, memory and messages in both runs, and the second has only one old disk, so it must wait.
   - So a token needs `resume-without` to refuse its holder, or to take the operator's word that the holder's process has ended. The first turns a lossless command into a forced recovery, and the second adds a way to lose orders. Either would spare one command to an operator who has already stopped the partition for that reboot. Neither was built.
 - **Test.** `known_issue_reboot_beside_dead_replica_waits` is an expected failure.
+
+## Second reading
+
+Verdict: holds in part.
+
+- The two runs are equal for A and B if `resume-without` may succeed at once, and a token may be used at any later time. So no fix exists for a reboot of unbounded length, and the fault model allows this wait.
+- A token that expires escapes them. A honors it for a fixed time on its own clock, and `resume-without A` waits that long if B has one. The second run then reaches A only with an expired token. That fixes a quick reboot, but delays the command, and makes safety depend on the rate of A's clock.
+- The operator's word that A's process has ended is a fix too, of the same kind as `--old-machines-are-erased`.

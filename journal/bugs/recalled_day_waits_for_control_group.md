@@ -15,3 +15,11 @@ Status: narrowed; no fix exists for the rest
 
   Opening would trade on a holiday, or give one day number two dates, as the planted bug `OpensDuringRecall` shows. More phases only move the message at which the outcome changes.
 - **Tests.** `opens_the_days_before_a_change_although_it_is_cut_off_during_the_recall`, and `known_issue_recalled_day_waits_for_control_group` for the rest, both in `lotus-sim`.
+
+## Second reading
+
+Verdict: holds.
+
+- The chain of runs is sound for any number of phases. A lease does not escape it: with "open unless a commit arrives in time", the commit is the message that is lost.
+- Committing without P, or never, gives up one of its two ends: one date for each day number, or changes of the schedule.
+- P may have to stay closed, so its wait is the safe answer, and its status names the cause. Any peer passes the result on, so it waits only while cut off from every node that has it, and only from the time at which the schedules differ.

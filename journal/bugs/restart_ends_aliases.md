@@ -7,3 +7,11 @@
   A replace that never reached the log has no fix. Take two runs in which order 1 rests, the client's next message is lost with its connection, and a new connection cancels 2. In run A the lost message is the replace, and in run B it is a new order 2. The venue receives the same bytes in both. Removing order 1 is wrong in B, and a refusal would never end there while any older order rests. A replace that a gateway or leader has refused is not in the log either, and the same proof covers it: let the gateway refuse that message in both runs, and then die. Only a commit
   before each refusal would tell the runs apart, and a refusal must also be possible while the partition is down or overloaded. In that case the client was told that its replace had no effect.
 - **Test:** `refuses_the_cancel_of_an_earlier_connections_failed_replace_while_its_order_lives` in `crates/lotus-ledger/src/tests/format_3.rs`. `shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended` in `crates/lotus-sim/src/tests/requests.rs` expected `UnknownOrder`, and now expects the refusal. The sequential model in `crates/lotus-gateway/src/aliases/ledger_tests.rs` accepts a refusal for such an id alone, and only where it removes no order. The known-issue script `restart_ends_aliases.py` shows the refused replace.
+
+## Second reading
+
+Verdict: holds in part.
+
+- For a lost replace it holds. The venue never had the id, a restarted client has forgotten it, and refusing every unknown id would never end.
+- For a refused replace, the proof needs the gateway to die. A gateway that survives has the id, and could keep it for the session's next connection, or log it once the partition serves again. That part, which the known-issue script shows, has a fix.
+- No fix exists if the replace was lost, or if its gateway fails before it can pass the id on.

@@ -13,3 +13,10 @@ Status: open; no fix exists for the disks, nor for a resumption that only anothe
   - Cost: one more option in such a forced recovery. Without a machine identity, the operator's machine counts as another after a reboot.
 - **No fix exists for a resumption from a copy.** The operator runs `resume-without` in a copy of the directory, which is then lost, and `force-recovery` in the original. C and the original have the same bytes as in the first run above. Only asking in every forced recovery decides both, and then the operator's word does.
 - **Tests.** `known_issue_resume_without_trusts_old_disks` is an expected failure. `refuses_to_resume_with_an_empty_disk_or_before_a_committed_position` shows the refusals, and `asks_whether_a_group_has_resumed_if_the_fence_terms_are_missing_or_a_copy` the question.
+
+## Second reading
+
+Verdict: holds in part.
+
+- For the disks it holds. The operator's statement is already required, and is false in the second run. Refusing both runs leaves only a forced recovery, which loses the same orders.
+- For a resumption from a copy it is refuted by its own last sentence: a required decision separates the runs. The command trusts a file although it cannot know that the file is complete.

@@ -15,3 +15,11 @@ Status: open. The account below did not end it: a firm trades although a kill sw
 - **Cost.** A partition that returns from an outage while a member is down trades 0.5 s later. Failovers do not wait.
 - **Tests.** `uncrosses_nothing_after_an_outage_in_which_a_restriction_reached_one_node` in `lotus-sim`, and
   `shows_a_kill_switch_in_the_status_until_every_partition_has_confirmed_it`.
+
+## Second reading
+
+Verdict: holds.
+
+- The two returning replicas have the same disks and messages with and without the command. Without it they are a quorum with their disks beside one dead node, and must trade, so they cannot wait for that node.
+- The command cannot store the change on a second node, because none runs, and it reports no success.
+- Discarding the pending value would make the trade agree with a failed command, but the firm would then also trade after the node's return.

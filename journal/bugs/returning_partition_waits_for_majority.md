@@ -17,3 +17,11 @@ Status: open
     `waits_for_a_revocation_although_its_replicas_stopped_during_an_earlier_cut`. The replicas observe the same in both tests.
     Stopping a cluster node by node would also store the evidence for its last partition.
 - **Test:** `known_issue_returning_partition_waits_for_majority` in `lotus-sim` is expected to fail.
+
+## Second reading
+
+Verdict: holds.
+
+- The revocation of the second run is unconfirmed, so trading might seem acceptable in both. But the manual promises that a partition that was down follows a change that half of the nodes and most control voters have, before it trades.
+- Storing each revocation on a replica of every partition fails while all of those are down, which is the case here. A lease from the control group has expired in both runs.
+- So the wait is the safe answer, and an operator can end it with a forced recovery. The proof covers a partition that returns from an outage, not one that has kept its leader.

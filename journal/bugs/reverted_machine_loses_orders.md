@@ -16,3 +16,11 @@ Status: open only where no clock shows the revert, or the process runs on throug
   - T's clock can be right if the hypervisor advances both clocks of S over the revert, or if only the files are put back, as in the tester's script. The two runs are then equal with every clock right.
   - A process that runs on through the revert, as in every release, sees what one sees whose machine was paused, and whose peers were down meanwhile. That one must vote, or a pause beside a dead node stops the partition. Entering Recovery when a peer's clock has advanced was rejected: one node that boots with a fast clock would stop both others.
 - **Tests.** `waits_on_a_reverted_machine_whose_wall_clock_has_been_set`, `waits_on_a_reverted_machine_before_and_after_its_wall_clock_is_set`, `resumes_after_a_crash_beside_a_voter_whose_clock_is_wrong_or_has_drifted` and `resumes_after_a_crash_if_it_has_followed_its_leader_since_a_clock_step`. `known_issue_reverted_machine_loses_orders` is an expected failure. The tester's script only copies files, which changes no clock, so it still fails.
+
+## Second reading
+
+Verdict: holds.
+
+- A start could always wait for the leader, as under 0.3.0. The fault model rules that out for the first run, in which every replica has kept its disk and memory, and it would not stop a process that runs on.
+- Requiring that T was linked to L when S stopped fails too: T may be cut off from both during the trade, and that looks to T like the death of L beside a pause of S.
+- A member's position or another node's committed position proves the loss and is already used, but neither need exist. A generation counter of the hypervisor would be a further partial witness, because not every hypervisor has one.

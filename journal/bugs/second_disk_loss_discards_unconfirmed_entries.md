@@ -24,3 +24,12 @@ Status: open only after a reboot, for which no fix exists
   - 0.4.0 continues a record without updating the position. A start after it counts as a move, and drops the position.
   - Resuming needs a quorum that holds A's id. If both others have lost their memory before A starts, A cannot exclude that it has run elsewhere, which is the case of a reboot.
 - **Tests.** `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process`, `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
+
+## Second reading
+
+Verdict: holds in part.
+
+- The two histories need different answers, and A and B have equal bytes once C's disk is lost. No wait helps, and B's state shows nothing about entries before a gap.
+- The argument takes today's records as given. While C runs this release and still has the entries that an earlier one wrote, it could read their terms and add them to its next snapshot. That part has a fix, for a replica that has been behind since 0.3.0.
+- Only the second history has an old disk, so an operator's statement could also restore the `damaged-*` file.
+- No automatic fix exists if every disk that had those terms is lost or damaged before a node has recorded them.
