@@ -10,6 +10,7 @@ Status: open
   - Restoring the one-use token, which the running replica holds: `resume-without`, which 0.3.0 lacked, can skip that holder, and the token then stays valid. The runs below show the loss.
 - **No fix keeps all three promises.** A leads, C is unreachable from A, and B stops cleanly; its disk is copied. In the first run C is dead, and B reboots and meets A, so they must trade. In the second C was only cut off from A. B reboots, reaches only C, and the operator correctly runs `resume-without A`. B and C acknowledge an order. C dies, B reboots with the copy, and meets A. A and B have the same disks, memory and messages in both runs, and the second has only one old disk, so it must wait.
   - So a token needs `resume-without` to refuse its holder, or to take the operator's word that the holder's process has ended. The first turns a lossless command into a forced recovery, and the second adds a way to lose orders. Either would spare one command to an operator who has already stopped the partition for that reboot. Neither was built.
+  - A second reading found no way around these runs. A token in a file outside the data directory returns with a copy of the machine's disk. `fence-terms.json` records the command, but only with the operator. A's time without a peer can be equal in both runs. Refusing the holder would reopen [a fixed bug](resume_without_refuses_cut_off_node.md).
 - **Test.** `known_issue_reboot_beside_dead_replica_waits` is an expected failure.
 
 ## Second reading

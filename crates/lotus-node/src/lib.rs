@@ -10,6 +10,7 @@
 //! `docs/internals/architecture.md` explains the design.
 
 mod days;
+mod detached_snapshots;
 mod dispatch;
 mod inspection;
 mod node;

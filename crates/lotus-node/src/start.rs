@@ -90,6 +90,7 @@ impl Node {
         let supervisor = root.start_supervisor("cluster", SupervisorOptions::default());
         let peers = Cluster::start(system, &supervisor, cluster);
         peers.load_recoveries(store.get_state_file());
+        crate::detached_snapshots::infer_detached_terms(store);
         let mut storages = ReplicaStorage::load(store, &layout);
         let (storage, replica) = (storages.remove(0), options.replica);
         let replicas =

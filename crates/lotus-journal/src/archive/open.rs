@@ -8,9 +8,12 @@ use super::contents::Contents;
 use super::file::{EntriesFile, MAX_INDEX, new_unreadable_entry, parse_entries, visit_frames};
 use super::retention::START_MARKER_PREFIX;
 use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name, read_verified_end};
+use super::{Archive, lock};
 use crate::directory::Directory;
 use crate::read_window::ReadWindow;
-use crate::{ArchiveEnd, Error, GroupId, LossRecord, OpenMode, Result};
+use crate::{
+    ArchiveEnd, Error, GroupId, LossRecord, OpenMode, Result, get_fork_count, get_next_fork_term,
+};
 
 pub(crate) struct ArchiveScan {
     pub(super) contents: Contents,
@@ -65,6 +68,27 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     }
     contents.loss_records = names.iter().filter_map(|name| LossRecord::parse_name(name)).collect();
     Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
+}
+
+impl Archive {
+    /// Gives a [detached snapshot](Self::get_detached_snapshot) that records no term the lowest one with
+    /// the fork count of `term`, if `read_fork_count` finds that count in its body. Blocks in that case.
+    pub fn infer_detached_term(
+        &self,
+        term: u64,
+        read_fork_count: impl FnOnce(&[u8]) -> Option<u64>,
+    ) {
+        let fork_count = get_fork_count(term);
+        if let Some(mut end) = self.get_detached_snapshot()
+            && end.position.term == 0
+            && fork_count > 0
+            && let Ok(body) = self.read_snapshot(end.position.index)
+            && read_fork_count(&body) == Some(fork_count)
+        {
+            end.position.term = get_next_fork_term(term) - get_next_fork_term(0);
+            lock(&self.0.contents).detached_snapshot = Some(end);
+        }
+    }
 }
 
 /// The result of verifying a whole file.

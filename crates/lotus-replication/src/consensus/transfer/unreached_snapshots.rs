@@ -44,11 +44,13 @@ impl Transfers {
     pub fn find_detached_snapshot(&self, core: &Core) -> Option<ArchiveEnd> {
         let log = core.raft.get_log();
         let mut detached = self.unreached_snapshots.detached;
-        // A snapshot of formats 1 to 3 states only its index. Its term is at least the last committed one.
-        if let Some(end) = detached.take_if(|end| end.position.term == 0)
+        // A snapshot of formats 1 to 3 states only its index, and the application may know its fork. Its
+        // term is at least the last committed one.
+        if let Some(end) = detached.take_if(|end| !end.configuration.is_known())
             && end.position.index > log.get_last_index()
         {
-            let position = LogPosition { term: log.get_commit_position().term, ..end.position };
+            let term = end.position.term.max(log.get_commit_position().term);
+            let position = LogPosition { term, ..end.position };
             let configuration = (Some(log.get_configuration()).filter(|it| it.is_known()))
                 .unwrap_or_else(|| create_configuration(core.peers.get_target()));
             detached = Some(ArchiveEnd { position, configuration });

@@ -198,7 +198,27 @@ fn forces_a_sole_voter_from_a_snapshot_without_terms_unless_an_override_may_have
     }
 }
 
-/// The snapshot is valid, but has no terms, and the node's term shows an earlier override.
+#[test]
+fn forces_a_sole_voter_from_a_snapshot_of_which_only_the_fork_is_known() {
+    let (mut scenario, index) = start_with_detached_snapshot(180);
+    scenario.inject(&[Crash(1)]);
+    let disk = &mut scenario.0.nodes[1].disk;
+    let term = lotus_journal::get_next_fork_term(disk.hard_state.term);
+    let origin = disk.archive.origins.get_mut(&index).unwrap();
+    origin.configuration = Default::default();
+    origin.terms.term_ends = vec![lotus_journal::LogPosition { term, index }];
+    disk.hard_state.term = term + 1;
+    scenario.inject(&[Start(1)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+
+    scenario.0.force_survivors(&[1]).unwrap();
+
+    let archive = &scenario.0.nodes[1].disk.archive;
+    assert!(archive.can_rebuild(archive.get_last_position().index));
+    assert!(archive.snapshots.contains_key(&index));
+}
+
+/// The snapshot is valid, but has no terms, and precedes an override that the node's term shows.
 #[test]
 #[should_panic(expected = "the sole voter has no state")]
 fn known_issue_damaged_survivor_rebuilds_forever() {
