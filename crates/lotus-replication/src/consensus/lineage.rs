@@ -1,7 +1,7 @@
 //! Proving that a disk is current after a crash or a stop, so that a restart needs only a quorum.
 //!
-//! A recovered replica keeps a *record* in its machine's memory: the highest term and position that
-//! it has stored, updated before it acts on them. A disk that reaches the record has every promise
+//! A recovered replica keeps a *record* in its machine's memory: the term and position that it has
+//! stored, raised before it acts on them and lowered before it writes lower ones. A disk that reaches the record has every promise
 //! of the *lineage*, which is the sequence of processes that have shared the record.
 //!
 //! The node may have run elsewhere since. So a lineage has a random id, which the other voters *hold*
@@ -215,16 +215,32 @@ impl Lineage {
         self.record_irrevocable_position(LogPosition::default());
     }
 
-    /// Must precede any use of a durable `term`. It falls when an unused reservation ends.
+    /// Must precede any use of a durable `term`.
     #[inline]
     pub fn record_term(&self, term: u64) {
         self.get_word(TERM_WORD).store(term, Release);
+    }
+
+    /// Must precede a write of `term`, which can reach the disk although the process ends.
+    pub fn limit_term(&self, term: u64) {
+        self.get_word(TERM_WORD).fetch_min(term, Release);
     }
 
     /// Must precede any use of a durable `position`.
     #[inline]
     pub fn record_position(&self, position: LogPosition) {
         self.raise_position(POSITION_WORD, position);
+    }
+
+    /// Must precede a write that ends the log at `position`. No leader can commit the entries that it
+    /// replaces with an earlier acknowledgement, so they are no promise.
+    pub fn limit_position(&self, position: LogPosition) {
+        if position < self.read_position(POSITION_WORD) {
+            // A crash between the stores leaves a position that the unchanged disk reaches, and that
+            // only a disk with all the remaining entries does.
+            self.get_word(POSITION_WORD).store(position.term, Release);
+            self.get_word(POSITION_WORD + 1).store(position.index, Release);
+        }
     }
 
     /// Must precede each write and message of a replica whose irrevocable `position` has changed. A

@@ -268,6 +268,7 @@ impl Consensus {
             &mut self.core.env,
             &self.core.raft,
             &self.core.gate,
+            &self.core.lineage,
             output,
         );
         replication::trim_log(&mut self.core);
@@ -559,6 +560,11 @@ impl Consensus {
 
     pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
         self.transfers.backfill.get_lost_gaps().to_vec()
+    }
+
+    /// Returns whether the disk lacks what the machine's record has.
+    pub fn is_disk_outdated(&self) -> bool {
+        self.core.lineage.is_disk_outdated
     }
 
     pub fn is_recovering(&self) -> bool {

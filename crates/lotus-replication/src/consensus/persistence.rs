@@ -30,6 +30,7 @@ const MAX_BATCH_FACTOR: u64 = 4;
 
 struct PendingWrite {
     number: u64,
+    /// The lowest term of this write and of the later ones.
     term: u64,
     /// The last index that this write makes durable and that has not been replaced since.
     last_index: u64,
@@ -61,6 +62,8 @@ pub(super) struct Persistence {
     /// to the archive.
     is_log_detached: bool,
     is_write_forced: bool,
+    /// Whether the next write may replace entries, possibly by ones of an earlier term.
+    may_replace_entries: bool,
     /// The index to archive before the requested checkpoint is written.
     checkpoint_index: Option<u64>,
     is_archiving: bool,
@@ -82,7 +85,13 @@ pub(super) struct Persistence {
 
 impl Persistence {
     pub fn new(markers: Markers) -> Self {
-        Self { markers, is_log_detached: true, is_write_forced: true, ..Self::default() }
+        Self {
+            markers,
+            is_log_detached: true,
+            is_write_forced: true,
+            may_replace_entries: true,
+            ..Self::default()
+        }
     }
 
     pub fn discard_messages(&mut self, node: NodeId) {
@@ -152,6 +161,7 @@ impl Persistence {
         if let Some(index) = &mut self.first_unwritten_index {
             *index = first_index.min(*index);
         }
+        self.may_replace_entries = true;
         raft.limit_durable_index(first_index - 1);
     }
 
@@ -334,13 +344,14 @@ impl Persistence {
         env: &mut Environment,
         raft: &RaftAdapter,
         gate: &VoteGate,
+        lineage: &Lineage,
         output: &mut impl Output,
     ) {
         let archived_index = raft.get_log().archived_index;
         if self.checkpoint_index.take_if(|index| *index <= archived_index).is_some() {
             (self.is_log_detached, self.is_write_forced) = (true, true);
         }
-        self.advance_writes(env, raft, gate, output);
+        self.advance_writes(env, raft, gate, lineage, output);
         self.start_archive_batch(env, raft);
     }
 
@@ -355,6 +366,7 @@ impl Persistence {
         env: &mut Environment,
         raft: &RaftAdapter,
         gate: &VoteGate,
+        lineage: &Lineage,
         output: &mut impl Output,
     ) {
         let old_deadline = self.deferral_deadline.take();
@@ -363,7 +375,7 @@ impl Persistence {
             if self.may_defer_write(raft, gate) && env.now < get_deadline() {
                 self.deferral_deadline = Some(get_deadline());
             } else {
-                self.issue_write(env, raft, output);
+                self.issue_write(env, raft, lineage, output);
             }
         }
         self.release_messages(env, raft, gate, output);
@@ -382,9 +394,23 @@ impl Persistence {
             && log.get_term(previous_index) == Some(term - 1)
     }
 
-    fn issue_write(&mut self, env: &mut Environment, raft: &RaftAdapter, output: &mut impl Output) {
+    fn issue_write(
+        &mut self,
+        env: &mut Environment,
+        raft: &RaftAdapter,
+        lineage: &Lineage,
+        output: &mut impl Output,
+    ) {
         let hard_state = self.get_state_to_write(raft);
+        if hard_state.term != self.written_state.term {
+            // The term falls when an unused reservation ends.
+            lineage.limit_term(hard_state.term);
+            self.pending_writes.iter_mut().for_each(|it| it.term = it.term.min(hard_state.term));
+        }
         let log = raft.get_log();
+        if std::mem::take(&mut self.may_replace_entries) {
+            lineage.limit_position(log.get_last_position());
+        }
         let last_index = log.get_last_index();
         let first_unwritten_index = self.first_unwritten_index.take();
         let checkpoint_base =

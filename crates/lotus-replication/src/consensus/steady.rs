@@ -157,7 +157,13 @@ impl Replica {
         if core.raft.is_leader() {
             replication.advance_replication(core, output);
         }
-        core.persistence.advance_writes(&mut core.env, &core.raft, &core.gate, output);
+        core.persistence.advance_writes(
+            &mut core.env,
+            &core.raft,
+            &core.gate,
+            &core.lineage,
+            output,
+        );
         core.env.execute_effects(output);
     }
 

@@ -221,6 +221,11 @@ impl World {
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
         });
+        let is_outdated = self.get_running(node).consensus.is_disk_outdated();
+        assert!(
+            !is_outdated || self.nodes[node].has_lost_data,
+            "node {node} rejects its intact disk"
+        );
         let snapshot_index = self.nodes[node].disk.archive.find_last_snapshot_index();
         let detached = self.nodes[node].disk.archive.get_detached_snapshot();
         self.get_running(node).consensus.set_stored_snapshots(snapshot_index, detached);

@@ -543,6 +543,39 @@ fn renumbers_the_last_entries_of_a_sole_survivor_without_which_the_group_has_res
 }
 
 #[test]
+fn resumes_after_a_crash_during_the_write_that_ends_an_unused_reservation() {
+    for sync_delay in [Duration::ZERO, 3 * ELECTION_TIMEOUT] {
+        let mut scenario = Scenario::start();
+        scenario.stop_load();
+        let term = scenario.get_status(2).term;
+        let has_write = |world: &World, expected: u64| {
+            let writes = &world.nodes[2].running.as_ref().unwrap().writes;
+            writes.back().is_some_and(|(_, write, _)| write.hard_state.term == expected)
+        };
+        scenario.inject(&[SetSyncDelay(2, sync_delay), SetDiskHung(1, true), RequestHandover(0)]);
+        scenario.wait_until(ELECTION_TIMEOUT, |world| has_write(world, term + 1));
+        scenario.inject(&[Crash(1), SetCut(0, 2, true), SetPaused(0, true)]);
+        scenario.wait_until(2 * ELECTION_TIMEOUT, |world| has_write(world, term));
+        // The earlier write completes after that one has been issued.
+        scenario.wait_until(4 * ELECTION_TIMEOUT, |world| {
+            world.nodes[2].disk.hard_state.term == term + 1
+        });
+
+        scenario.inject(&[SetSyncDelay(2, Duration::ZERO), Stop(2)]);
+
+        assert_eq!(scenario.0.nodes[2].disk.hard_state.term, term);
+        scenario.inject(&[SetCut(0, 2, false), SetPaused(0, false)]);
+        scenario.0.is_proposing = true;
+        scenario.start_and_await_commits(2);
+    }
+}
+
+#[test]
+fn accepts_its_disk_after_entries_of_an_earlier_term_have_replaced_its_last_one() {
+    assert_eq!(run_seed(18_000_019_260, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 #[should_panic(expected = "timed out")]
 fn known_issue_reboot_beside_dead_replica_waits() {
     let mut scenario = Scenario::start();
