@@ -364,10 +364,10 @@ pub enum RejectReason {
     #[error("the firm's kill switch is engaged")]
     KillSwitch,
     /// The order is too large.
-    #[error("the quantity is above the firm's max_order_quantity")]
+    #[error("the quantity is above the max_order_quantity of the firm or risk group")]
     QuantityLimit,
     /// The order is worth too much.
-    #[error("price times quantity is above the firm's max_order_notional")]
+    #[error("price times quantity is above the max_order_notional of the firm or risk group")]
     NotionalLimit,
     /// The session has too many live orders.
     #[error("the session has max_open_orders live orders in the instrument's partition")]

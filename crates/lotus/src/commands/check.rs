@@ -29,18 +29,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         certificate_count +=
             usize::from(config.load_tls_server(node, SystemTime::now())?.is_some());
     }
+    let node_count = config.iterate_members().count();
     let text = format!(
-        "{} is valid: {} nodes, {} partitions, {} instruments, {} firms, {} logins, \
+        "{} is valid: {node_count} nodes, {} partitions, {} instruments, {} firms, {} logins, \
          {certificate_count} certificates",
         arguments.config.display(),
-        config.nodes.len(),
         config.partition_count,
         instruments.len(),
         firms.len(),
         logins.len()
     );
     let value = json!({
-        "node_count": config.nodes.len(), "partition_count": config.partition_count,
+        "node_count": node_count, "partition_count": config.partition_count,
         "instrument_count": instruments.len(), "firm_count": firms.len(),
         "login_count": logins.len(), "certificate_count": certificate_count,
     });

@@ -26,7 +26,7 @@ pub struct Arguments {
     /// Number of nodes [default: 3, or as many as DIR has]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_NODE_COUNT as i64))]
     nodes: Option<u16>,
-    /// Return once the cluster is trading, and leave it running
+    /// Return once every partition serves requests, and leave the cluster running
     #[arg(long)]
     detach: bool,
     #[command(flatten)]
@@ -160,7 +160,7 @@ fn print_usage(config: &ClusterConfig, arguments: &Arguments, role: Option<&str>
     let mut output = open_text_output();
     writeln!(
         output,
-        "The cluster in {directory} is trading: {} nodes, {} partitions{}.",
+        "The cluster in {directory} is running: {} nodes, {} partitions{}.",
         config.iterate_members().count(),
         config.partition_count,
         venue.as_ref().map(|_| format!(", {} instruments", instruments.len())).unwrap_or_default(),

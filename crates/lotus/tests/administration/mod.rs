@@ -161,6 +161,7 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
 
     cluster.wait_until(|_| machine.find_pid(3).unwrap().is_none());
     assert!(machine.check_running(3).unwrap_err().to_string().contains("exit status: 0"));
+    assert!(cluster.run_command("check --config cluster/cluster.toml").contains(" 3 nodes"));
 }
 
 #[test]

@@ -382,6 +382,7 @@ fn refuses_a_long_replaced_secret_from_an_outdated_file_also_after_a_restore() {
     for venue in [&venue, &Venue::open(restored)] {
         edit_file(venue, "logins.csv", |_| outdated_file.clone());
         venue.assert_output("admin apply-files", 0, "refuse: session 1 ");
+        venue.assert_output("admin apply-files", 0, "Correct the refused rows first");
         let output = venue.run_operator_command("admin apply-files --confirm", 1);
         assert!(output.contains("no file changes the secret of session 1"), "{output}");
     }

@@ -40,7 +40,7 @@ fn keeps_the_cluster_running_if_up_cannot_read_the_instruments() {
 
     let output = venue.run_operator_command("up --detach", 0);
 
-    assert!(output.contains("is trading: 3 nodes, 3 partitions."), "{output}");
+    assert!(output.contains("is running: 3 nodes, 3 partitions."), "{output}");
     let mut command = create_command("up --dir");
     let command = command.arg(venue.directory.path()).stdout(Stdio::piped());
     wait_for_line(&mut ChildGuard(command.spawn().unwrap()).0.stdout, "Press Ctrl-C");

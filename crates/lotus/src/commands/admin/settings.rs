@@ -174,6 +174,9 @@ fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments)
     let text = match (lines.is_empty(), ignored_rows.is_empty()) {
         (true, true) => "The files agree with the venue.",
         (true, false) => "The other rows agree with the venue.",
+        (false, _) if differences.iter().any(|item| item.change.is_err()) => {
+            "Nothing was changed. Correct the refused rows first; --confirm fails while there is one."
+        }
         (false, _) => "Nothing was changed. To make these changes, repeat this with --confirm.",
     };
     if !is_confirmed {

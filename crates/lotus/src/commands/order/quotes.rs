@@ -26,7 +26,8 @@ pub enum Command {
     },
     /// Show, set or reset the firm's quote protection in a product
     QuoteProtection {
-        /// Any instrument of the product. One without a product stands for its partition's default
+        /// Any instrument of the product, such as "AAPL 270115C150". One without a product, such as the
+        /// share AAPL, stands for its partition's default, and not for the options of that name
         symbol: Symbol,
         /// Let the firm quote again after this trigger
         #[arg(long = "reset", value_name = "TRIGGER_ID", conflicts_with = "window_ms")]
