@@ -79,6 +79,6 @@ That removed the race from the test, so the race is now a test of its own. With 
 
 Every order was accepted, in order. The three syncs are the vote, the new leader's first entry, and the fence with the orders behind it. An order
 that is in doubt may be resent only after the fence has committed, which is the fourth. The test's node has one log with one write at a time, so
-any other write costs a further sync: in seeds 11 and 63 the votes of the partition and of the control group were one sync apart. In seeds 133 and 171 the
-orders were sequenced only after the fence had committed, and a later kill does not make them faster; why was not isolated. So three syncs are
+any other write costs a further sync: in seeds 11 and 63 the votes of the partition and of the control group were one sync apart. In seeds 133 and 171
+[a fence from an earlier term](bugs/order_after_failover_waits_for_fence.md) voided the orders, which is fixed. So three syncs are
 the cost on an otherwise idle log, and no bound. The promise is 1 s.

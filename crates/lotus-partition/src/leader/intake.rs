@@ -323,7 +323,7 @@ impl StreamRequests {
             } else {
                 match Upstream::take_from(&mut items)? {
                     Upstream::Fence { received } => {
-                        self.insert(gateway, nonce, received);
+                        self.insert((gateway, nonce), received, partition.group.get_term());
                         continue;
                     }
                     Upstream::MassQuote(..) => self.remove(gateway, nonce),

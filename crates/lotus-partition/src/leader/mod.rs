@@ -41,7 +41,7 @@ impl Leader {
     ) -> Self {
         let leader = Self {
             term,
-            streams: Streams::new(&partition, ledger.generations.create_list(), requests),
+            streams: Streams::new(&partition, term, ledger.generations.create_list(), requests),
             market: MarketController::new(term, partition.group.get_last_index()),
             cancel_pacer: Default::default(),
             partition,
@@ -66,7 +66,7 @@ impl Leader {
     /// ones that are unused, in case this replica serves again.
     pub fn stop(self) -> StreamRequests {
         self.call_sequencer(|sequencer| sequencer.set_term(None));
-        self.streams.into_requests()
+        self.streams.into_requests(self.term)
     }
 
     #[inline]

@@ -77,19 +77,31 @@ pub(crate) struct Streams {
     pub unsent_reports: Vec<(SessionId, LabeledReport)>,
 }
 
-/// The streams that gateways have requested while the replica does not serve: each one's nonce, and
-/// what its gateway has received.
+struct StreamRequest {
+    nonce: u64,
+    /// What the gateway has received.
+    received: Option<StreamPosition>,
+    /// The replica's term at its arrival.
+    term: u64,
+}
+
+/// The streams that gateways have requested while the replica does not serve.
 #[derive(Default)]
-pub(crate) struct StreamRequests(BTreeMap<GatewayId, (u64, Option<StreamPosition>)>);
+pub(crate) struct StreamRequests(BTreeMap<GatewayId, StreamRequest>);
 
 impl StreamRequests {
-    pub fn insert(&mut self, gateway: GatewayId, nonce: u64, received: Option<StreamPosition>) {
-        self.0.insert(gateway, (nonce, received));
+    pub fn insert(
+        &mut self,
+        (gateway, nonce): (GatewayId, u64),
+        received: Option<StreamPosition>,
+        term: u64,
+    ) {
+        self.0.insert(gateway, StreamRequest { nonce, received, term });
     }
 
     /// Forgets a stream on which requests were dropped, so that it never opens.
     pub fn remove(&mut self, gateway: GatewayId, nonce: u64) {
-        self.0.retain(|&other, &mut (other_nonce, _)| (other, other_nonce) != (gateway, nonce));
+        self.0.retain(|&other, request| (other, request.nonce) != (gateway, nonce));
     }
 
     /// Forgets the streams of every gateway of `node`.
@@ -99,7 +111,7 @@ impl StreamRequests {
 
     /// Tells the gateways that no fence will answer them.
     pub fn close_all(self, partition: &Partition) {
-        for (gateway, (nonce, _)) in self.0 {
+        for (gateway, StreamRequest { nonce, .. }) in self.0 {
             partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
         }
     }
@@ -115,8 +127,11 @@ impl Partition {
 }
 
 impl Streams {
+    /// Drops the `requests` from before `term`. Their gateways request new streams, and a fence for
+    /// an old one would void the requests that follow the new one's.
     pub fn new(
         partition: &Partition,
+        term: u64,
         generations: lotus_types::GenerationList,
         requests: StreamRequests,
     ) -> Self {
@@ -130,8 +145,8 @@ impl Streams {
             loss_evidence: None,
             unsent_reports: Vec::new(),
         };
-        for (gateway, (nonce, received)) in requests.0 {
-            streams.handle_request(gateway, nonce, received);
+        for (gateway, request) in requests.0.into_iter().filter(|(_, it)| it.term == term) {
+            streams.handle_request(gateway, request.nonce, request.received);
         }
         streams
     }
@@ -362,14 +377,14 @@ impl Streams {
         self.output.clear();
     }
 
-    /// Closes the open streams, and returns the unused requested ones.
-    pub fn into_requests(mut self) -> StreamRequests {
+    /// Closes the open streams, and returns the unused ones that were requested in `term`.
+    pub fn into_requests(mut self, term: u64) -> StreamRequests {
         self.close_all();
         let mut requests = StreamRequests::default();
         for &gateway in &self.gateways {
             let Stream { nonce, state, .. } = self.streams[gateway.get_index()];
             if let StreamState::Requested { received, .. } = state {
-                requests.insert(gateway, nonce, received);
+                requests.insert((gateway, nonce), received, term);
             }
         }
         requests

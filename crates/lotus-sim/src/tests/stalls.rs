@@ -9,7 +9,11 @@ use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_types::{ReportKind, Side};
+use lotus_frames::Upstream;
+use lotus_ledger::encoding::Item;
+use lotus_ledger::{Attach, Ledger};
+use lotus_partition::LoginCheck;
+use lotus_types::{GatewayId, LoginVersion, NodeId, ReportKind, SessionId, Side};
 
 const ORDER_INTERVAL: u64 = 500 * MICROSECOND;
 const DEADLINE: u64 = 5 * MILLISECOND;
@@ -180,24 +184,24 @@ fn includes_its_own_pause_in_the_outage_that_a_resumed_node_reports() {
 
 const SYNC_DELAY: u64 = 5 * MILLISECOND;
 
-/// Sends an order, kills the leader and sends ten more during the election. `cut` takes the leader
-/// and may leave the first order in doubt. Asserts that each is accepted once, in order and in time.
+/// Sends an order, kills the leader and sends ten more during the election. `prepare` precedes that, and
+/// returns a link to cut, which leaves the first order in doubt. Asserts that each is accepted once, in order and in time.
 /// The second is sent `delay` after the kill, and is in doubt if it precedes the end of the link.
 fn check_orders_across_an_election(
     (seed, delay): (u64, u64),
-    cut: fn(usize) -> Option<(usize, usize)>,
+    prepare: fn(&mut Simulation, Roles) -> Option<(usize, usize)>,
     max_sync_count: u64,
 ) {
-    check_election_with_threads((seed, delay, 1), cut, max_sync_count);
+    check_election_with_threads((seed, delay, 1), prepare, max_sync_count);
     if seed % 2 == 1 {
         // Shard 0 writes the control group's vote before another shard's vote reaches the log.
-        check_election_with_threads((seed, delay, 4), cut, max_sync_count + 1);
+        check_election_with_threads((seed, delay, 4), prepare, max_sync_count + 1);
     }
 }
 
 fn check_election_with_threads(
     (seed, delay, thread_count): (u64, u64, usize),
-    cut: fn(usize) -> Option<(usize, usize)>,
+    prepare: fn(&mut Simulation, Roles) -> Option<(usize, usize)>,
     max_sync_count: u64,
 ) {
     let adjust_plan = |plan: &mut Plan| {
@@ -215,7 +219,7 @@ fn check_election_with_threads(
         };
         // The writes of the cluster's start would each cost a sync.
         wait_for_quiet_links(simulation)?;
-        let cut = Fault::Cut { links: Vec::from_iter(cut(roles.leader)) };
+        let cut = Fault::Cut { links: Vec::from_iter(prepare(simulation, roles)) };
         simulation.start_fault(&cut);
         send_order(simulation, 1)?;
         simulation.run_for(DEADLINE)?;
@@ -245,23 +249,46 @@ fn check_election_with_threads(
 
 #[test]
 fn delays_unsent_orders_by_two_syncs_in_an_election() {
-    (0..20)
-        .for_each(|seed| check_orders_across_an_election((seed, 100 * MICROSECOND), |_| None, 3));
+    (0..20).for_each(|seed| {
+        check_orders_across_an_election((seed, 100 * MICROSECOND), |_, _| None, 3)
+    });
 }
 
-/// Seed 133 fails. So does about one in 100, in case a change alters its random choices.
+struct NoLogins;
+
+impl LoginCheck for NoLogins {
+    fn is_login_current(&self, _: SessionId, _: LoginVersion, _: &Ledger) -> bool {
+        false
+    }
+
+    fn admit_login(&self, _: &Attach, _: LoginVersion, _: &Ledger) -> bool {
+        false
+    }
+}
+
+/// Gives the successor a fence, like one that has arrived just after an earlier hand-over.
+fn send_stale_fence(simulation: &mut Simulation, roles: Roles) -> Option<(usize, usize)> {
+    let (gateway, mut items) = (GatewayId::new(NodeId(GATEWAY as u16), 0), Vec::new());
+    Upstream::Fence { received: None }.append_to(&mut items);
+    simulation.nodes[roles.successor].access_partition(simulation.now, PARTITION, |node| {
+        let applier = &node.find_partition(PARTITION).unwrap().applier;
+        applier.call(|it, _| it.handle_frame(gateway, 1, &items, &NoLogins)).unwrap().unwrap();
+    });
+    None
+}
+
 #[test]
-#[should_panic(expected = "after 3 syncs")]
-fn known_issue_order_after_failover_waits_for_fence() {
-    (133..2000)
-        .for_each(|seed| check_election_with_threads((seed, 100 * MICROSECOND, 1), |_| None, 3));
+fn voids_no_order_by_a_fence_from_an_earlier_term() {
+    for seed in [0, 2, 133] {
+        check_election_with_threads((seed, 100 * MICROSECOND, 1), send_stale_fence, 3);
+    }
 }
 
 #[test]
 fn holds_unsent_orders_behind_one_that_is_in_doubt() {
     for delay in [0, 100 * MICROSECOND] {
-        check_orders_across_an_election((0, delay), |leader| Some((GATEWAY, leader)), 6);
-        check_orders_across_an_election((0, delay), |leader| Some((leader, GATEWAY)), 6);
+        check_orders_across_an_election((0, delay), |_, roles| Some((GATEWAY, roles.leader)), 6);
+        check_orders_across_an_election((0, delay), |_, roles| Some((roles.leader, GATEWAY)), 6);
     }
 }
 
@@ -269,7 +296,7 @@ fn holds_unsent_orders_behind_one_that_is_in_doubt() {
 /// group's election shares the log, and can cost a fifth sync (`journal/eager-failover.md`).
 #[test]
 fn accepts_an_order_that_races_the_end_of_the_leaders_link_once_and_in_order() {
-    (0..60).for_each(|seed| check_orders_across_an_election((seed, 0), |_| None, 5));
+    (0..60).for_each(|seed| check_orders_across_an_election((seed, 0), |_, _| None, 5));
 }
 
 fn create_delay(node: usize, milliseconds: u64) -> Fault {
