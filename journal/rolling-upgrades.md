@@ -35,7 +35,7 @@ a vote would replace them silently. A stopped standby keeps replicating, so a fa
 
 The comparison is bound to the leader's term. A digest from before a forced recovery can name an index that has since got another entry.
 
-**Limits.** A standby that is elected within 250 ms of a difference has not compared it; the other replicas then stop. The stop is not stored, so a restart repeats the comparison.
+**Limits.** A standby that is elected within 250 ms of a difference has not compared it, so its first digest is [put to a vote](bugs/wrong_standby_escapes_digest.md). The stop is not stored, so a restart repeats the comparison.
 
 ## The test release
 

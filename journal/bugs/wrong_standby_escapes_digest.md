@@ -1,13 +1,27 @@
 # A standby with other output can lead unchecked
 
-Status: open
+Status: fixed from cluster version 5, apart from the limits below
 
 - **Found by** a review of the code.
 - **Symptom.** A standby whose output differs is elected before the leader's next digest, which comes every 250 ms. It leads, and the right replicas then stop as `output_differs`.
-- **Cause.** A leader's digest is the reference, and nobody checks a new leader's.
-- **Fix.** None yet. With the old leader dead, the two survivors see two different digests and cannot tell which one members have seen; more frequent digests only shorten that window. The safe rule is that a new leader serves only after a quorum has its digest. That adds a round trip to each failover, and stops the partition while the other survivor rebuilds. It was not built. The replicas that stop [keep their unverified snapshots under another name](diverged_replica_spreads_files.md).
-- **An attempt, in commit `d84090f1`, which the next commit removes.** A new leader served at once, and put its first digest to a vote of the other voters. On an objection both replicas set aside their unverified files and rebuilt, and a majority decided a difference that remained. In the simulator that repaired a wrong survivor whichever of the two was elected, and stopped only the wrong replica once the old leader returned.
-  - Its frames change the simulator's random choices, and seed 59 of `accepts_an_order_that_races_the_end_of_the_leaders_link_once_and_in_order` then exceeded its limit of syncs. Of 300 seeds with four threads, three did with the vote and one without it, which points to [an open bug](order_after_failover_waits_for_fence.md) and not to the vote. That bug must be fixed first. One overload test failed with it too, and was not analysed.
-  - Rebuilding only the leader would be worse than no vote: if the standby is the wrong one, it then leads unchecked.
-- **No fix exists for a lasting tie.** The standbys X and Y have different code, which gives the entry E different outcomes. The leader publishes E and dies before its next digest. In one run it has the code of X, and in the other that of Y. X and Y have the same logs and messages in both, and a replay repeats each one's outcome. The first run needs X to lead, and the second Y.
-- **Test.** `known_issue_wrong_standby_escapes_digest` in `lotus-sim`.
+- **Cause.** A leader's digest is the reference, and nobody checked a new leader's.
+- **Fix.** A new leader puts its digest to a vote of the other voters. It sequences requests at once, but applies no further entry before the votes, so members see none of its output.
+  The query leaves before its first append, so the votes normally precede its first commit and cost nothing.
+
+  | Votes | Result |
+  |---|---|
+  | A majority has its digest | It is the reference, and an objector stops at its next digest |
+  | A majority differs, or the replica that has served up to that entry | It stops |
+  | Another objection | Both are *disputed*, and serve only after a majority's vote. Each recomputes its state once, from its last verified snapshot |
+  | The objection lasts, and there is no majority | The partition waits for another voter, in the state `output_disputed` |
+
+  A standby that has applied more than the new leader keeps its digest there, and the leader asks again when it has reached that entry. That costs one round trip.
+  A leader that is elected again at the entry at which it ceased to serve needs no vote.
+- **Why a lasting tie must wait.** The standbys X and Y have different code, which gives the entry E different outcomes. The leader publishes E and dies before its next digest. In one run it has the code of X, and in the other that of Y. X and Y have the same logs and messages in both, and a replay repeats each one's outcome. The first run needs X to lead, and the second Y.
+- **Limits.**
+  - A leader does not wait for a standby that rebuilds, and only for one `order_deadline` for one that lags, because a commit needs only their disks. It then serves unchecked. A late objection within two ticks still counts.
+  - A difference that arises in a serving leader makes the standbys stop, because members have seen its output. That stop is not stored.
+- **The first attempt,** in commit `d84090f1`, served during the vote, let the leader win a lasting tie, and rebuilt both replicas at the first objection. Two tests failed with it, because its frames change the simulator's random choices.
+  One had met [another bug](order_after_failover_waits_for_fence.md). Rebuilding only the leader would be worse than no vote: if the standby is the wrong one, it then leads unchecked.
+- **Tests** in `crates/lotus-sim/src/tests/ledger_failures.rs`: `sends_no_report_from_a_new_leader_with_other_output`, `sends_no_report_from_a_wrong_leader_whose_standby_has_applied_more`,
+  `repairs_whichever_of_two_survivors_has_other_output_at_an_election`, `waits_with_a_lasting_difference_until_the_old_leader_returns_to_vote` and `keeps_its_leader_beside_a_returning_standby_with_other_output`.

@@ -75,6 +75,28 @@ pub enum FrameHeader {
     /// The sender knows that its site was not superseded in this epoch. Nothing follows. It is sent
     /// from cluster version 5 on.
     SiteConfirmation(u64),
+    /// From a new leader to the other voters, which answer with a `DigestVote`. Nothing follows. It is
+    /// sent from cluster version 5 on.
+    DigestQuery(PartitionId, OutputDigest),
+    /// The digest of a query, and the answer. Nothing follows.
+    DigestVote(PartitionId, OutputDigest, DigestVote),
+}
+
+/// A voter's answer to a [`FrameHeader::DigestQuery`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DigestVote {
+    /// Its digest at that entry is the same.
+    Equal,
+    /// It is not.
+    Different,
+    /// It is not, and this voter has served members up to that entry.
+    DifferentFromServed,
+    /// It has applied later entries, and keeps its digest at this index for another query.
+    Passed(u64),
+    /// It can compare a later query.
+    Rebuilding,
+    /// It applies no entries.
+    Stopped,
 }
 
 /// A leader's [digest](lotus_ledger::Ledger::compute_output_digest) at the end of an entry.

@@ -69,6 +69,8 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         )>(frame)?),
         header @ (FrameHeader::SkipVote(..)
         | FrameHeader::OutputDigest(..)
+        | FrameHeader::DigestQuery(..)
+        | FrameHeader::DigestVote(..)
         | FrameHeader::SiteConfirmation(_)) => postcard::to_stdvec(&header),
     }
 }

@@ -32,6 +32,8 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
             FrameHeader::Upstream(StreamId { partition, .. })
             | FrameHeader::SkipVote(partition, _)
             | FrameHeader::OutputDigest(partition, _)
+            | FrameHeader::DigestQuery(partition, _)
+            | FrameHeader::DigestVote(partition, ..)
             | FrameHeader::PeerReplay(partition)
             | FrameHeader::Credit(partition)
             | FrameHeader::RetentionReport(partition),
@@ -113,7 +115,17 @@ impl Dispatcher {
             }
             FrameHeader::OutputDigest(partition, digest) => {
                 (self.partitions.find_partition(partition)?.applier)
-                    .call(|applier, _| applier.handle_digest(digest))
+                    .call(|applier, _| applier.handle_digest(digest, None))
+                    .map(Ok)
+            }
+            FrameHeader::DigestQuery(partition, digest) => {
+                (self.partitions.find_partition(partition)?.applier)
+                    .call(|applier, _| applier.handle_digest_query(from, digest))
+                    .map(Ok)
+            }
+            FrameHeader::DigestVote(partition, digest, vote) => {
+                (self.partitions.find_partition(partition)?.applier)
+                    .call(|applier, _| applier.handle_digest_vote(from, digest, vote))
                     .map(Ok)
             }
             FrameHeader::Credit(partition) => {

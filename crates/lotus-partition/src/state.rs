@@ -118,15 +118,16 @@ impl PartitionState {
         partition.feed_queue.prefetch_slot();
     }
 
-    /// Applies the next committed entries and releases their output.
+    /// Applies the next committed entries, up to `max_index`, and releases their output.
     pub fn apply_slice(
         &mut self,
         partition: &Rc<Partition>,
+        max_index: u64,
         streams: Option<&mut Streams>,
     ) -> Result<Progress, ApplyError> {
         lotus_types::prefetch(self);
         let Partition { group, system, .. } = &**partition;
-        let commit_index = group.get_commit_index();
+        let commit_index = group.get_commit_index().min(max_index);
         if commit_index > self.ledger.applied_index {
             self.prefetch_tables(partition);
         }

@@ -63,6 +63,8 @@ pub enum PartitionPhase {
     OutputDiffers,
     /// It leads on a site that is not the primary.
     Mirroring,
+    /// It leads, but serves only once most replicas have its output, because one had other output.
+    OutputDisputed,
 }
 
 impl PartitionPhase {

@@ -181,6 +181,9 @@ impl PartitionSummary {
             format!("their schedule, because {cause}; `lotus admin phase` needs no schedule")
         } else if self.find_node_awaiting_choice().is_some() {
             "an operator, who must keep or discard unconfirmed requests".to_owned()
+        } else if !list_replicas(&format_variant(PartitionPhase::OutputDisputed)).is_empty() {
+            "a majority of replicas with the same output, because two have different output"
+                .to_owned()
         } else if list_replicas("stopped").len() + unreachable.len() == self.replicas.len()
             && unreachable.len() < self.replicas.len()
         {

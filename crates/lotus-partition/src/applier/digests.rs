@@ -3,13 +3,15 @@
 //! Members have seen the leader's output, so a standby that differs is the one that stops. It keeps
 //! replicating, but neither applies, publishes nor serves until its node restarts. It also sets aside what it
 //! has computed since its last verified entry, so that neither that restart nor a peer uses it.
+//! A new leader has shown members nothing yet, so its first digest is put to a [vote](super::digest_votes).
 
 use super::Applier;
 use crate::Partition;
-use lotus_frames::{FrameHeader, OutputDigest, send_frame};
+use lotus_frames::{DigestVote, FrameHeader, OutputDigest, send_frame};
 use lotus_journal::Archive;
 use lotus_ledger::Ledger;
-use lotus_runtime::{JobQueue, Waker};
+use lotus_runtime::{Job, JobQueue};
+use lotus_types::NodeId;
 
 /// The part of the comparison that follows the ends of entries.
 #[derive(Default)]
@@ -18,13 +20,15 @@ pub(crate) struct DigestCheck {
     awaited_index: u64,
     /// The leader's digest there. It is `None` on the leader, which awaits that end to send its own.
     expected: Option<OutputDigest>,
+    /// The leader, if it awaits a vote on `expected`.
+    querying_node: Option<NodeId>,
     /// The index and this replica's digest, once it has been reached.
     actual: Option<(u64, u64)>,
 }
 
 impl DigestCheck {
     fn await_index(&mut self, index: u64, expected: Option<OutputDigest>, ledger: &Ledger) {
-        *self = Self { awaited_index: index, expected, actual: None };
+        *self = Self { awaited_index: index, expected, ..Self::default() };
         if !ledger.is_paused() {
             self.handle_entry_end(ledger);
         }
@@ -43,13 +47,29 @@ impl DigestCheck {
     }
 }
 
+/// Returns the lowest index at which `ledger` can still compute its digest.
+fn get_next_entry_end(ledger: &Ledger) -> u64 {
+    ledger.applied_index + u64::from(ledger.is_paused())
+}
+
 impl Applier {
-    /// If this replica serves, sends its digest at the next end of an entry.
+    /// Returns the term in which this replica serves, or awaits votes.
+    fn find_digest_term(&self) -> Option<u64> {
+        self.leader.as_ref().map(|leader| leader.term).or(self.find_voting_term())
+    }
+
+    /// If this replica leads, sends its digest at the next end of an entry.
     pub(super) fn request_digest(&mut self) {
-        if self.leader.is_some()
-            && let Some(state) = self.get_state_mut()
+        if self.find_digest_term().is_some()
+            && let Some(ledger) = self.get_ledger()
         {
-            let index = state.ledger.applied_index + u64::from(state.ledger.is_paused());
+            let index = get_next_entry_end(ledger);
+            self.request_digest_at(self.digest_votes.max_applied_index.unwrap_or(index));
+        }
+    }
+
+    pub(super) fn request_digest_at(&mut self, index: u64) {
+        if let Some(state) = self.get_state_mut() {
             state.digests.await_index(index, None, &state.ledger);
             self.poll_digests();
         }
@@ -62,14 +82,26 @@ impl Applier {
         }
     }
 
-    /// Handles a leader's `digest`. One that this replica has already passed is not compared.
-    pub fn handle_digest(&mut self, digest: OutputDigest) {
+    /// Fault injection: changes each later digest of this process, as a defect of its code would.
+    pub fn corrupt_later_digests(&mut self) {
+        self.digest_votes.injected_error = 1;
+    }
+
+    /// Handles a leader's `digest`, on which `querying_node` awaits a vote. One that this replica has
+    /// already passed is not compared, and its vote names a later index.
+    pub fn handle_digest(&mut self, digest: OutputDigest, querying_node: Option<NodeId>) {
+        let later_digest = self.digest_votes.later_digest.take();
         let Some(state) = self.get_state_mut() else { return };
         // A replica that lags would otherwise never reach an awaited index.
         let is_awaiting = state.digests.expected.is_some_and(|it| it.term >= digest.term)
             && state.digests.awaited_index > state.ledger.applied_index;
         if !is_awaiting {
-            state.digests.await_index(digest.index, Some(digest), &state.ledger);
+            let min_index = querying_node.map_or(0, |_| get_next_entry_end(&state.ledger));
+            state.digests.await_index(digest.index.max(min_index), Some(digest), &state.ledger);
+            state.digests.querying_node = querying_node;
+            if querying_node.is_some() && later_digest.is_some_and(|it| it.0 == digest.index) {
+                state.digests.actual = later_digest;
+            }
             self.poll_digests();
         }
     }
@@ -77,50 +109,69 @@ impl Applier {
     /// Sends or compares the digest of the awaited entry, if that has ended.
     #[cold]
     pub(super) fn poll_digests(&mut self) {
-        let (partition, leader_term) =
-            (self.partition.clone(), self.leader.as_ref().map(|it| it.term));
+        let (partition, leader_term) = (self.partition.clone(), self.find_digest_term());
         let Some(state) = self.get_state_mut().filter(|it| it.digests.has_result()) else { return };
-        let DigestCheck { expected, actual, .. } = std::mem::take(&mut state.digests);
+        let DigestCheck { expected, querying_node, actual, .. } =
+            std::mem::take(&mut state.digests);
         let (Some((index, value)), group) = (actual, &partition.group) else { return };
+        if let Some((node, digest)) = querying_node.zip(expected.filter(|it| it.index < index)) {
+            self.digest_votes.later_digest = actual;
+            return self.send_digest_vote(node, digest, DigestVote::Passed(index));
+        }
+        let value = value ^ self.digest_votes.injected_error;
         match (expected, leader_term) {
             (None, Some(term)) => {
-                partition.verified_index.set(index);
-                let header =
-                    FrameHeader::OutputDigest(partition.id, OutputDigest { term, index, value });
+                let digest = OutputDigest { term, index, value };
+                let header = if self.find_voting_term().is_some() {
+                    FrameHeader::DigestQuery(partition.id, digest)
+                } else {
+                    partition.verified_index.set(index);
+                    FrameHeader::OutputDigest(partition.id, digest)
+                };
                 let local_node = partition.peers.get_local_node();
                 for node in group.get_voters().into_iter().filter(|&node| node != local_node) {
                     send_frame(&partition.peers, node, header, |_| {});
                 }
             }
             (Some(expected), None) if expected.value == value => {
-                partition.verified_index.set(index)
+                self.record_verified_index(index);
+                if let Some(node) = querying_node {
+                    self.send_digest_vote(node, expected, DigestVote::Equal);
+                }
             }
             // In another term, a forced recovery may have given the index to another entry.
             (Some(expected), None)
                 if expected.term == group.get_term() && group.get_status().recovery.is_none() =>
             {
-                tracing::error!(
-                    partition = %partition.id,
-                    index,
-                    "this replica stops applying, because its output differs from its leader's"
-                );
-                partition.has_different_output.set(true);
-                self.start_rebuild();
-                partition.discard_unverified_files();
+                match querying_node {
+                    Some(node) => self.send_objection(node, expected),
+                    None => self.stop_for_different_output(index, "its leader's"),
+                }
             }
             _ => {}
         }
+    }
+
+    pub(super) fn stop_for_different_output(&mut self, index: u64, reference: &str) {
+        tracing::error!(
+            partition = %self.partition.id,
+            index,
+            "this replica stops applying, because its output differs from {reference}"
+        );
+        self.partition.has_different_output.set(true);
+        self.start_rebuild();
+        self.partition.discard_unverified_files();
     }
 }
 
 impl Partition {
     /// Each job follows those of the discarded state that may still write such a file.
-    fn discard_unverified_files(&self) {
-        for queue in [JobQueue::Compute, JobQueue::Record, JobQueue::Recompute] {
+    pub(super) fn discard_unverified_files(&self) -> Vec<Job<()>> {
+        let spawn_job = |queue| {
             let (id, archive) = (self.id, self.group.get_archive());
             let (verified_index, archived_index) =
                 (self.verified_index.get(), self.group.get_archived_index());
-            drop(self.system.spawn_job(queue, Waker::noop(), move || {
+            self.system.spawn_job(queue, self.applier.get_waker(), move || {
                 let result = match queue {
                     JobQueue::Compute => {
                         quarantine_snapshots(&archive, verified_index, archived_index)
@@ -132,8 +183,9 @@ impl Partition {
                 if let Err(error) = result {
                     tracing::error!(partition = %id, %error, "cannot discard unverified output");
                 }
-            }));
-        }
+            })
+        };
+        [JobQueue::Compute, JobQueue::Record, JobQueue::Recompute].map(spawn_job).into()
     }
 }
 

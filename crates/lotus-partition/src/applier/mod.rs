@@ -1,5 +1,6 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
+mod digest_votes;
 pub(crate) mod digests;
 mod generation;
 mod lag;
@@ -64,6 +65,7 @@ pub struct Applier {
     generation_proposal: Option<(u64, generation::Proposal)>,
     replays: Replays,
     skip_votes: SkipVotes,
+    digest_votes: digest_votes::DigestVotes,
 }
 
 impl Partition {
@@ -91,6 +93,7 @@ impl Applier {
             generation_proposal: None,
             replays: Replays::default(),
             skip_votes: SkipVotes::default(),
+            digest_votes: digest_votes::DigestVotes::default(),
             partition,
         }
     }
@@ -112,6 +115,7 @@ impl Applier {
     pub(crate) fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
             _ if self.partition.has_different_output.get() => PartitionPhase::OutputDiffers,
+            Phase::Running(_) if self.is_awaiting_majority() => PartitionPhase::OutputDisputed,
             Phase::Running(_) if self.get_unconfirmed_requests().is_some() => {
                 PartitionPhase::AwaitingChoice
             }
@@ -219,6 +223,7 @@ impl Applier {
         if let (Some(leader), Some(state)) = (&self.leader, self.get_state()) {
             leader.propose_rules(&state.ledger);
         }
+        self.tick_digest_votes();
         self.request_digest();
     }
 
@@ -233,6 +238,8 @@ impl Applier {
     pub fn stop_serving(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.stream_requests = leader.stop();
+            let applied_index = self.get_ledger().map(|ledger| ledger.applied_index);
+            self.digest_votes.handle_serving_end(applied_index);
         }
     }
 
@@ -250,6 +257,8 @@ impl Applier {
             return Ok(());
         } else if self.is_generation_due() {
             return self.propose_generation(term, context);
+        } else if !self.check_digest_votes(term, applied_index) {
+            return Ok(());
         }
         if let Phase::Running(state) = &self.phase {
             let (partition, requests) =
@@ -290,6 +299,7 @@ impl Applier {
 
     /// Stops, and frees the state in a background job.
     fn discard_state(&mut self) {
+        self.digest_votes.handle_state_loss();
         let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(state) => Box::new((
                 state.ledger,
@@ -314,7 +324,10 @@ impl Applier {
         self.replays.reset(&self.partition);
         self.lag = lag::ApplyLag::default();
         self.partition.group.set_eligible(false);
-        if !self.partition.has_different_output.get() && self.partition.find_stop().is_none() {
+        if !self.partition.has_different_output.get()
+            && self.partition.find_stop().is_none()
+            && self.digest_votes.discard_jobs.is_empty()
+        {
             self.start_capture(None);
         }
     }
@@ -346,6 +359,9 @@ impl Applier {
     }
 
     fn poll_rebuild(&mut self, context: &mut Context<Self>) -> Outcome {
+        if !self.digest_votes.discard_jobs.is_empty() {
+            self.poll_discard_jobs();
+        }
         let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
         let Some(result) = job.try_take() else { return Ok(()) };
         let partition = &self.partition;
@@ -428,7 +444,8 @@ impl Applier {
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
         let mut streams = self.leader.as_mut().map(|leader| &mut leader.streams);
-        let result = state.apply_slice(partition, streams.as_deref_mut());
+        let max_index = self.digest_votes.max_applied_index.unwrap_or(u64::MAX);
+        let result = state.apply_slice(partition, max_index, streams.as_deref_mut());
         if let Some(streams) = &mut streams {
             for (session, report) in streams.unsent_reports.drain(..) {
                 self.replays.keep_report(session, report, partition);
@@ -490,6 +507,11 @@ impl Applier {
                 }
                 if self.get_ledger().is_some_and(Ledger::has_cancel_jobs)
                     && let Some(deadline) = self.poll_cancel_jobs(context.get_time())
+                {
+                    context.set_timer(deadline);
+                }
+                if self.digest_votes.max_applied_index.is_some()
+                    && let Some(deadline) = self.poll_vote_timeout(context.get_time())
                 {
                     context.set_timer(deadline);
                 }

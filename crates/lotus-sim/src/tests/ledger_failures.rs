@@ -1,15 +1,20 @@
 //! A defect of one partition's ledger stops neither a node nor another partition.
 
 use super::administration::{restart_nodes, run_cluster};
+use super::handover::set_typical_timing;
+use super::scenarios::{
+    Roles, create_kill, create_order, get_status, list_reports, run_script, send_action,
+    send_action_and_wait, wait_for_quiet_links,
+};
 use crate::fault::Fault;
 use crate::plan::Plan;
-use crate::random::{MILLISECOND, SECOND};
+use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::runner::run_simulation;
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, Verdict};
 use lotus_ledger::{Command, InstrumentIndex, Listing};
 use lotus_partition::{PartitionPhase, PartitionStatus};
 use lotus_runtime::JobQueue;
-use lotus_types::{Instrument, PartitionId, Price, Quantity, Symbol};
+use lotus_types::{Instrument, PartitionId, Price, Quantity, Side, Symbol};
 
 const PARTITION: PartitionId = PartitionId(0);
 
@@ -26,6 +31,13 @@ fn corrupt_digest(simulation: &mut Simulation, node: usize) {
     simulation.nodes[node].access_partition(simulation.now, PARTITION, |node| {
         let partition = node.find_partition(PARTITION).unwrap();
         partition.applier.call(|applier, _| applier.corrupt_digest()).unwrap();
+    });
+}
+
+fn corrupt_later_digests(simulation: &mut Simulation, node: usize) {
+    simulation.nodes[node].access_partition(simulation.now, PARTITION, |node| {
+        let partition = node.find_partition(PARTITION).unwrap();
+        partition.applier.call(|applier, _| applier.corrupt_later_digests()).unwrap();
     });
 }
 
@@ -138,26 +150,142 @@ fn starts_the_owner_of_an_idle_instrument_for_a_fault() {
     );
 }
 
+/// Pauses the leader, and gives the standby at `offset` from it other output before the election. With
+/// `is_lasting`, a rebuild does not repair that. Returns the leader, that standby and the other.
+fn corrupt_standby_before_election(
+    simulation: &mut Simulation,
+    offset: usize,
+    is_lasting: bool,
+) -> [usize; 3] {
+    let leader = simulation.find_leader(PARTITION).unwrap();
+    let nodes = [0, offset, 3 - offset].map(|offset| (leader + offset) % 3);
+    simulation.start_fault(&Fault::Pause { nodes: vec![leader] });
+    if is_lasting {
+        corrupt_later_digests(simulation, nodes[1]);
+    } else {
+        corrupt_digest(simulation, nodes[1]);
+    }
+    nodes
+}
+
 #[test]
-#[should_panic(expected = "the replica with the right output has stopped")]
-fn known_issue_wrong_standby_escapes_digest() {
+fn repairs_whichever_of_two_survivors_has_other_output_at_an_election() {
+    for (offset, snapshot_interval_bytes) in [(1, 256), (2, 256), (1, 1 << 20), (2, 1 << 20)] {
+        run_cluster(
+            (3, 1),
+            |plan| plan.venue.snapshot_interval_bytes = snapshot_interval_bytes,
+            |simulation| {
+                simulation.run_for(SECOND)?;
+                let [leader, ..] = corrupt_standby_before_election(simulation, offset, false);
+                simulation.run_for(2 * SECOND)?;
+
+                simulation.end_fault(&Fault::Pause { nodes: vec![leader] });
+                simulation.run_for(2 * SECOND)?;
+
+                for node in 0..3 {
+                    assert!(get_replica(simulation, node).phase.is_running(), "node {node}");
+                }
+                simulation.wait_until_healthy()
+            },
+        );
+    }
+}
+
+#[test]
+fn waits_with_a_lasting_difference_until_the_old_leader_returns_to_vote() {
     for offset in [1, 2] {
         run_cluster(
             (3, 1),
             |_| {},
             |simulation| {
-                let leader = simulation.find_leader(PARTITION).unwrap();
-                simulation.start_fault(&Fault::Pause { nodes: vec![leader] });
-                simulation.run_for(20 * MILLISECOND)?;
-                corrupt_digest(simulation, (leader + offset) % 3);
-                simulation.run_for(2 * SECOND)?;
+                let nodes = corrupt_standby_before_election(simulation, offset, true);
+                simulation.run_for(3 * SECOND)?;
+                let phases = [1, 2].map(|index| get_replica(simulation, nodes[index]).phase);
+                let expected = [PartitionPhase::OutputDisputed, PartitionPhase::Standby];
+                assert!(expected.iter().all(|phase| phases.contains(phase)), "{phases:?}");
 
-                let phase = get_replica(simulation, (leader + 3 - offset) % 3).phase;
-                assert!(phase.is_running(), "the replica with the right output has stopped");
-                simulation.end_fault(&Fault::Pause { nodes: vec![leader] });
-                restart_nodes(simulation, &[(leader + offset) % 3], None);
+                simulation.end_fault(&Fault::Pause { nodes: vec![nodes[0]] });
+                simulation.run_for(3 * SECOND)?;
+
+                let actual = nodes.map(|node| get_replica(simulation, node).phase.is_running());
+                assert_eq!(actual, [true, false, true]);
+                restart_nodes(simulation, &[nodes[1]], None);
                 simulation.wait_until_healthy()
             },
         );
     }
+}
+
+/// Runs `script` on a quiet cluster whose successor has a lasting difference since its last comparison.
+fn run_with_wrong_successor(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
+    for seed in 0..8 {
+        let violations = run_script(seed, set_typical_timing, |simulation, roles| {
+            wait_for_quiet_links(simulation)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            corrupt_later_digests(simulation, roles.successor);
+            script(simulation, roles)
+        });
+        assert_eq!(violations, [""; 0], "seed {seed}");
+    }
+}
+
+/// Kills `leader`, and asserts that a further order gets no report.
+fn check_order_after_kill(simulation: &mut Simulation, leader: usize) -> Verdict {
+    let report_count = list_reports(simulation).len();
+    simulation.start_fault(&create_kill(&[leader]));
+    for order_id in 10..30 {
+        send_action_and_wait(simulation, create_order(order_id, Side::Buy, 10), MILLISECOND)?;
+    }
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(list_reports(simulation)[report_count..], []);
+    Ok(())
+}
+
+#[test]
+fn sends_no_report_from_a_new_leader_with_other_output() {
+    run_with_wrong_successor(|simulation, roles| check_order_after_kill(simulation, roles.leader));
+}
+
+#[test]
+fn sends_no_report_from_a_wrong_leader_whose_standby_has_applied_more() {
+    run_with_wrong_successor(|simulation, Roles { leader, successor, third }| {
+        let index = get_status(simulation, leader).commit_index;
+        let order = create_order(2, Side::Buy, 10);
+        send_action_and_wait(simulation, order, 0)?;
+        while get_status(simulation, successor).last_index == index {
+            simulation.run_for(MICROSECOND)?;
+        }
+        // The successor has the entry, and does not learn of its commit.
+        simulation.start_fault(&Fault::Cut { links: vec![(leader, successor)] });
+        while get_status(simulation, third).applied_index == index {
+            simulation.run_for(MICROSECOND)?;
+        }
+        simulation.run_for(MILLISECOND / 2)?;
+        assert_eq!(get_status(simulation, successor).applied_index, index);
+        check_order_after_kill(simulation, leader)
+    });
+}
+
+#[test]
+fn keeps_its_leader_beside_a_returning_standby_with_other_output() {
+    let violations = run_script(0, set_typical_timing, |simulation, roles| {
+        simulation.start_fault(&Fault::Pause { nodes: vec![roles.third] });
+        simulation.run_for(SECOND)?;
+        let (pause, term) = (
+            Fault::Pause { nodes: vec![roles.successor] },
+            get_status(simulation, roles.leader).term,
+        );
+        simulation.start_fault(&pause);
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(&pause);
+        corrupt_later_digests(simulation, roles.successor);
+        simulation.run_for(2 * SECOND)?;
+
+        assert!(get_status(simulation, roles.leader).term > term);
+        let actual = [roles.leader, roles.successor].map(|it| get_replica(simulation, it).phase);
+        assert_eq!(actual, [PartitionPhase::Trading, PartitionPhase::OutputDiffers]);
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
 }
