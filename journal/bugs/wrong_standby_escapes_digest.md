@@ -11,12 +11,12 @@ Status: fixed from cluster version 5, apart from the limits below
   | Votes | Result |
   |---|---|
   | A majority has its digest | It is the reference, and an objector stops at its next digest |
-  | A majority differs, or the replica that has served up to that entry | It stops |
+  | A majority differs, or the last leader | It stops |
   | Another objection | Both are *disputed*, and serve only after a majority's vote. Each recomputes its state once, from its last verified snapshot |
   | The objection lasts, and there is no majority | The partition waits for another voter, in the state `output_disputed` |
 
   A standby that has applied more than the new leader keeps its digest there, and the leader asks again when it has reached that entry. That costs one round trip.
-  A leader that is elected again at the entry at which it ceased to serve needs no vote.
+  A leader that succeeds itself needs no vote.
 - **Why a lasting tie must wait.** The standbys X and Y have different code, which gives the entry E different outcomes. The leader publishes E and dies before its next digest. In one run it has the code of X, and in the other that of Y. X and Y have the same logs and messages in both, and a replay repeats each one's outcome. The first run needs X to lead, and the second Y.
 - **Limits.**
   - A leader does not wait for a standby that rebuilds, and only for one `order_deadline` for one that lags, because a commit needs only their disks. It then serves unchecked. A late objection within two ticks still counts.

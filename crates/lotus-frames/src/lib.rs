@@ -89,7 +89,7 @@ pub enum DigestVote {
     Equal,
     /// It is not.
     Different,
-    /// It is not, and this voter has served members up to that entry.
+    /// It is not, and this voter was the last to serve members.
     DifferentFromServed,
     /// It has applied later entries, and keeps its digest at this index for another query.
     Passed(u64),

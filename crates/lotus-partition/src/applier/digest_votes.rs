@@ -18,6 +18,9 @@ const QUERY_VERSION: u16 = 5;
 /// A ballot without an objection ends after this many ticks. The first can directly follow the query.
 const OBJECTION_TICK_COUNT: u32 = 2;
 
+/// A leader's first query follows fewer entries of its own term.
+const MAX_NEW_ENTRY_COUNT: usize = 16;
+
 /// The vote on this replica's output in the last term that it has led.
 #[derive(Default)]
 struct Ballot {
@@ -36,8 +39,8 @@ pub(super) struct DigestVotes {
     ballot: Ballot,
     /// No later entry is applied before the votes arrive.
     pub max_applied_index: Option<u64>,
-    /// The applied index at which this state last ceased to serve as the reference.
-    served_index: Option<u64>,
+    /// The term and the applied index at which this state last ceased to serve as the reference.
+    served_position: Option<(u64, u64)>,
     /// Whether its output has differed from another replica's, and none has confirmed it since.
     is_disputed: bool,
     /// Whether it has recomputed its output during that dispute.
@@ -51,15 +54,15 @@ pub(super) struct DigestVotes {
 }
 
 impl DigestVotes {
-    /// Must be called when the replica ceases to serve at `applied_index`.
-    pub fn handle_serving_end(&mut self, applied_index: Option<u64>) {
+    /// Must be called when the replica ceases to serve in `term`, at `applied_index`.
+    pub fn handle_serving_end(&mut self, term: u64, applied_index: Option<u64>) {
         self.max_applied_index = None;
-        self.served_index = applied_index.filter(|_| !self.ballot.is_open);
+        self.served_position = applied_index.filter(|_| !self.ballot.is_open).map(|it| (term, it));
     }
 
     /// Must be called when the state is discarded.
     pub fn handle_state_loss(&mut self) {
-        (self.served_index, self.later_digest) = (None, None);
+        (self.served_position, self.later_digest) = (None, None);
     }
 }
 
@@ -75,13 +78,27 @@ impl Applier {
         self.digest_votes.is_disputed && self.find_voting_term().is_some()
     }
 
+    /// Returns whether this replica has served with its state in the last term that precedes `term` in
+    /// the log up to `index`. Members have then seen its output, and no other leader's since.
+    fn is_last_leader(&self, term: u64, index: u64) -> bool {
+        let Some((served_term, served_index)) = self.digest_votes.served_position else {
+            return false;
+        };
+        let get_term = |index| match index == served_index {
+            true => Some(served_term),
+            false => self.partition.group.get_committed_entry(index).map(|entry| entry.term),
+        };
+        let mut terms = (served_index..=index).rev().take(MAX_NEW_ENTRY_COUNT).map(get_term);
+        terms.find(|&it| it != Some(term)) == Some(Some(served_term))
+    }
+
     /// Asks for the votes of `term` once, and returns whether this replica may serve.
     pub(super) fn check_digest_votes(&mut self, term: u64, applied_index: u64) -> bool {
-        let votes = &mut self.digest_votes;
-        if votes.ballot.term != term {
+        if self.digest_votes.ballot.term != term {
             let is_open = self.partition.peers.get_cluster_version() >= QUERY_VERSION
                 && self.partition.group.get_voters().len() > 1
-                && (votes.is_disputed || votes.served_index != Some(applied_index));
+                && (self.digest_votes.is_disputed || !self.is_last_leader(term, applied_index));
+            let votes = &mut self.digest_votes;
             votes.ballot = Ballot { term, is_open, ..Ballot::default() };
             if is_open {
                 votes.max_applied_index = (!votes.is_disputed).then_some(applied_index);
@@ -131,7 +148,7 @@ impl Applier {
 
     /// Objects to the `digest` of the leader `node`. A second query shows that no majority has decided.
     pub(super) fn send_objection(&mut self, node: NodeId, digest: OutputDigest) {
-        if self.digest_votes.served_index == Some(digest.index) {
+        if self.is_last_leader(digest.term, digest.index) {
             return self.send_digest_vote(node, digest, DigestVote::DifferentFromServed);
         }
         self.send_digest_vote(node, digest, DigestVote::Different);

@@ -1,14 +1,14 @@
 //! A defect of one partition's ledger stops neither a node nor another partition.
 
-use super::administration::{restart_nodes, run_cluster};
+use super::administration::{create_stop, restart_nodes, run_cluster};
 use super::handover::set_typical_timing;
 use super::scenarios::{
     Roles, create_kill, create_order, get_status, list_reports, run_script, send_action,
-    send_action_and_wait, wait_for_quiet_links,
+    send_action_and_wait,
 };
 use crate::fault::Fault;
 use crate::plan::Plan;
-use crate::random::{MICROSECOND, MILLISECOND, SECOND};
+use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_ledger::{Command, InstrumentIndex, Listing};
@@ -220,7 +220,8 @@ fn waits_with_a_lasting_difference_until_the_old_leader_returns_to_vote() {
 fn run_with_wrong_successor(script: impl Fn(&mut Simulation, Roles) -> Verdict) {
     for seed in 0..8 {
         let violations = run_script(seed, set_typical_timing, |simulation, roles| {
-            wait_for_quiet_links(simulation)?;
+            // Digests are sent at multiples of 250 ms.
+            simulation.run_for(SECOND + 100 * MILLISECOND - simulation.now)?;
             send_action(simulation, create_order(1, Side::Buy, 10))?;
             corrupt_later_digests(simulation, roles.successor);
             script(simulation, roles)
@@ -229,11 +230,11 @@ fn run_with_wrong_successor(script: impl Fn(&mut Simulation, Roles) -> Verdict) 
     }
 }
 
-/// Kills `leader`, and asserts that a further order gets no report.
-fn check_order_after_kill(simulation: &mut Simulation, leader: usize) -> Verdict {
+/// Asserts that the orders after the start of `fault` get no report.
+fn check_orders_after_fault(simulation: &mut Simulation, fault: &Fault) -> Verdict {
     let report_count = list_reports(simulation).len();
-    simulation.start_fault(&create_kill(&[leader]));
-    for order_id in 10..30 {
+    simulation.start_fault(fault);
+    for order_id in 10..110 {
         send_action_and_wait(simulation, create_order(order_id, Side::Buy, 10), MILLISECOND)?;
     }
     simulation.run_for(2 * SECOND)?;
@@ -243,26 +244,23 @@ fn check_order_after_kill(simulation: &mut Simulation, leader: usize) -> Verdict
 
 #[test]
 fn sends_no_report_from_a_new_leader_with_other_output() {
-    run_with_wrong_successor(|simulation, roles| check_order_after_kill(simulation, roles.leader));
+    run_with_wrong_successor(|simulation, roles| {
+        check_orders_after_fault(simulation, &create_kill(&[roles.leader]))
+    });
 }
 
 #[test]
 fn sends_no_report_from_a_wrong_leader_whose_standby_has_applied_more() {
     run_with_wrong_successor(|simulation, Roles { leader, successor, third }| {
-        let index = get_status(simulation, leader).commit_index;
-        let order = create_order(2, Side::Buy, 10);
-        send_action_and_wait(simulation, order, 0)?;
-        while get_status(simulation, successor).last_index == index {
-            simulation.run_for(MICROSECOND)?;
-        }
+        send_action_and_wait(simulation, create_order(2, Side::Buy, 10), MILLISECOND / 2)?;
         // The successor has the entry, and does not learn of its commit.
         simulation.start_fault(&Fault::Cut { links: vec![(leader, successor)] });
-        while get_status(simulation, third).applied_index == index {
-            simulation.run_for(MICROSECOND)?;
-        }
-        simulation.run_for(MILLISECOND / 2)?;
-        assert_eq!(get_status(simulation, successor).applied_index, index);
-        check_order_after_kill(simulation, leader)
+        simulation.run_for(3 * MILLISECOND)?;
+        let [lower, higher] = [successor, third].map(|node| get_status(simulation, node));
+        assert!(
+            lower.applied_index < higher.applied_index && lower.last_index == higher.last_index
+        );
+        check_orders_after_fault(simulation, &create_stop(&[leader], None))
     });
 }
 
