@@ -1,7 +1,9 @@
-# Open: `refused_logins_postpone_cancel_on_slow_disks`
+# Refused logons postponed cancel on disconnect while commits were slow
+
+Status: fixed
 
 - **Found by:** a review of the fix of [slow_commits_disable_cancel_on_disconnect](slow_commits_disable_cancel_on_disconnect.md).
-- **Symptom:** While commits take over 250 ms, a FIX engine that keeps sending refused logons keeps its closed session's orders from being canceled.
-- **Cause:** A gateway announces a logon before it has read the session's checkpoint, and the leader then defers the cancel until 1 s after the refusal. Native logins with a position that is too high did not show it.
-- **Fix:** none yet, and none has been tried. The deferral could be limited to logins that began within the grace period.
-- **Test:** `known_issue_refused_logins_postpone_cancel_on_slow_disks` in the simulator, which is expected to fail.
+- **Symptom:** While commits took over 250 ms, a FIX engine that kept sending refused logons kept its closed session's orders from being canceled.
+- **Cause:** A gateway announces a logon before it has read the session's checkpoint, and each one deferred the cancel anew.
+- **Fix:** The leader records the login that waits when the cancel first falls due, and ignores later ones until the session has another lease. They began after the grace period, so with fast commits they would have come too late as well.
+- **Test:** `cancels_in_time_while_commits_are_slow_and_logons_are_refused` in the simulator.

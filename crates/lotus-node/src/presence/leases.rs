@@ -20,6 +20,8 @@ pub(super) struct SessionLeases {
     check_time: Option<Milliseconds>,
     /// The epoch of a login that waits for its first attach, and when that announcement expires.
     waiting_login: (u64, Milliseconds),
+    /// The epoch of the login that has first deferred the cancel after the effective lease.
+    deferring_epoch: Option<u64>,
 }
 
 impl SessionLeases {
@@ -40,14 +42,18 @@ impl SessionLeases {
         Some(login.epoch) > self.highest_epoch
     }
 
-    /// Returns whether a login that would supersede `holder` waits for its attach at `time`.
-    pub fn has_waiting_login(&self, holder: Login, time: Milliseconds) -> bool {
+    /// Returns whether a login that would supersede `holder` waits for its attach at `time`, when the
+    /// cancel is due. Later logins then no longer count, or a loop of refused ones would never end.
+    fn defer_cancel(&mut self, holder: Login, time: Milliseconds) -> bool {
         let (epoch, expiry) = self.waiting_login;
-        epoch > holder.epoch && expiry > time
+        let is_waiting = epoch > holder.epoch && expiry > time;
+        self.deferring_epoch = self.deferring_epoch.or(is_waiting.then_some(epoch));
+        is_waiting
     }
 
     fn merge_lease(&mut self, mut lease: Lease) {
         self.highest_epoch = self.highest_epoch.max(Some(lease.login.epoch));
+        let previous = self.get_effective_lease().map(|lease| (lease.login, lease.state));
         let mut slots = self.leases.iter_mut();
         if let Some(known) = slots.find_map(|slot| slot.take_if(|known| known.login == lease.login))
         {
@@ -65,6 +71,9 @@ impl SessionLeases {
         let mut all = [self.leases[0], self.leases[1], added];
         all.sort_by_key(|slot| slot.map(|lease| (lease.login.epoch, lease.start_time)));
         all[..2].sort_by_key(|slot| slot.map(|lease| lease.start_time));
+        if all[2].map(|lease| (lease.login, lease.state)) != previous {
+            self.deferring_epoch = None;
+        }
         self.leases = [all[2], all[1]];
     }
 
@@ -116,10 +125,16 @@ impl Leases {
     }
 
     pub fn merge_waiting_login(&mut self, session: SessionId, epoch: u64, now: Milliseconds) {
-        let known = &mut self.get_or_insert(session).waiting_login;
-        if epoch >= known.0 || now >= known.1 {
+        let SessionLeases { waiting_login: known, deferring_epoch, .. } =
+            self.get_or_insert(session);
+        if (epoch >= known.0 || now >= known.1) && deferring_epoch.is_none_or(|max| epoch <= max) {
             *known = (epoch, now + Milliseconds::from(ROUND_INTERVAL_MS));
         }
+    }
+
+    /// See [`SessionLeases::defer_cancel`].
+    pub fn defer_cancel(&mut self, session: SessionId, holder: Login, time: Milliseconds) -> bool {
+        self.get_or_insert(session).defer_cancel(holder, time)
     }
 
     /// Makes [`take_expired`](Self::take_expired) examine `session` at `time` or earlier.

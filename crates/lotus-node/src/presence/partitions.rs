@@ -70,10 +70,9 @@ impl PartitionSample {
 impl Presence {
     /// Returns whether slow commits may keep a connection of `record`'s session from attaching. Otherwise
     /// a waiting login defers nothing, because it may be refused.
-    pub(super) fn is_attach_delayed(&self, record: &SessionRecord, time: Milliseconds) -> bool {
+    pub(super) fn defer_cancel(&mut self, record: &SessionRecord, time: Milliseconds) -> bool {
         self.slow_commit_time.is_some_and(|slow_time| time < slow_time + LONG_OUTAGE_MS)
-            && (self.leases.get(record.session))
-                .is_some_and(|known| known.has_waiting_login(record.get_login(), time))
+            && self.leases.defer_cancel(record.session, record.get_login(), time)
     }
 
     /// Updates the gate and `slow_commit_time`.

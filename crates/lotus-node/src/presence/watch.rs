@@ -154,7 +154,7 @@ impl Presence {
                     granted.push((session, lease));
                 }
                 Some(time) if time > cutoff_time => self.leases.schedule_check(session, time),
-                Some(_) if self.is_attach_delayed(record, cutoff_time) => {
+                Some(_) if self.defer_cancel(record, cutoff_time) => {
                     self.leases.schedule_check(session, cutoff_time + COMMAND_INTERVAL_MS);
                 }
                 Some(_) => {

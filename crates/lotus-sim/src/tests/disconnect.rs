@@ -647,12 +647,9 @@ fn cancels_in_time_while_commits_are_slow() {
 }
 
 #[test]
-#[should_panic(expected = "expected 1000..4000")]
-fn known_issue_refused_logins_postpone_cancel_on_slow_disks() {
+fn cancels_in_time_while_commits_are_slow_and_logons_are_refused() {
     run_seeds(0..2, |simulation, seed| {
-        // The first run is the control, and has another range so that it cannot fail as expected.
-        let (has_logins, delay_ms) =
-            if seed == 0 { (false, 1000..3999) } else { (true, 1000..4000) };
+        let (has_logins, delay_ms) = (seed == 1, 1000..4000);
         start_client(simulation, Service::Fix, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
         let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay: 600 * MILLISECOND });
         faults.iter().for_each(|fault| simulation.start_fault(fault));
