@@ -24,7 +24,7 @@ The manifest of an archived copy also lists its files, because a missing `amendm
 ## Limits of the plan
 
 - `Expired` was to mean only "before the boundary". It also covers output before a range that every replica has answered that it lacks. That is a recorded fact too, and a session cannot trade until its replay ends.
-- A node that is dead during the upgrade may retain more than the others. Replays of what those have removed wait, and `lotus status` names the node and the command that expires the days.
+- A node that is dead during the upgrade may retain more than the others. Replays of what those have removed wait [until an operator resumes without it](bugs/silent_replica_blocks_replay.md), and `lotus status` names the node and the command that expires the days.
 - The setting is now a write to the control group and the log, which full disks refuse. `admin set retained_days` therefore releases their reserves, as `cut-journal` does.
 
 ## Only one zone has an archive directory

@@ -16,4 +16,7 @@ Status: open
 - **Second reading.** Verdict: refuted as a proof that no fix exists. The two runs show only that a majority is unsafe while replicas publish at once, and the protocol above is a fix with a cost. An operator's statement that C is stopped and ran the same binary would be a cheaper one. Healing already skips without C's vote, so the second run applies to it too if C stays cut off for that long.
 - **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
-- **Meanwhile** `backup`, `journal verify` and `journal export` fail with an error. No replay can pass that command until its skip is decided.
+- **Fixed: the tools meanwhile.** `backup`, `journal verify` and `journal export` failed, because no replay can pass that command until its skip is decided. They now end before it.
+  - A backup takes that partition from a replica that awaits the skip, up to the previous entry, and states that entry's time as the end of what it holds. A copy with the command was rejected: the cluster may skip it, and a restore with a repaired release would then give other reports the same numbers.
+  - `verify` and `export` warn. They still fail if a replica has a later snapshot, because a replica has then applied the command.
+  - The test is `backs_up_verifies_and_exports_a_partition_that_awaits_a_skip_record` in the `members` suite.

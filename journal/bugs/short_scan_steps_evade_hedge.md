@@ -1,9 +1,12 @@
 # A moderately slow disk of the leader delays a replay
 
-Status: open
+Status: fixed
 
 - **Found by:** the independent test of the fix of [slow_leader_disk_blocks_session](slow_leader_disk_blocks_session.md).
 - **Symptom:** with 20 ms for each read, a session that replayed 400,000 reports had its orders refused for 10 s instead of 2.2 s.
-- **Cause:** the leader asks the standbys only when one step of its scan is 2 s overdue, and each step took less.
-- **No fix was built.** Counting from the replay's start would make every long replay scan on all three replicas, also with sound disks.
-- **Test:** `known_issue_short_scan_steps_evade_hedge` in `lotus-sim`, which is expected to fail. It passes without the slow step.
+- **Cause:** the leader asked the standbys only when one step of its scan was 2 s overdue, and each step took less. It also forgot a slow step, so each one could cost that time again.
+- **Fix:** a step is overdue after 250 ms, and after an overdue step the next is hedged at once. A slow disk thus costs a replay one delay.
+  Counting from the replay's start was rejected, because every long replay would scan on all three replicas.
+- **Cost:** a replay that has no recorded output, or waits 250 ms for its turn, also scans on the standbys, at low CPU priority.
+- **Test:** `replays_from_a_standby_while_a_step_of_the_leader_is_moderately_slow` in `lotus-sim`. `completes_a_replay_during_which_the_disk_of_the_leader_hangs` had relied on the 2 s
+  to keep its replay waiting. It now occupies the standbys too, and also asserts the hand-over.

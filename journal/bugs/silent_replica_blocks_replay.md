@@ -1,7 +1,13 @@
-# Open: `silent_replica_blocks_replay`
+# After an upgrade, a dead node kept a session from trading
+
+Status: fixed after `resume-without`; otherwise the session must wait
 
 - **Found by:** a review of the journal and the manual, with an independent test.
-- **Symptom:** After the upgrade, one dead node keeps a session from trading for as long as it stays dead.
-- **Cause:** no retention boundary is logged until every node has reported its setting, and a replay of unexpired reports waits without a limit (journal/retention-boundary.md, "Limits of the plan").
-- **Fix:** none yet, and none has been tried.
-- **Test:** `tests/known-issues/admitted/silent_replica_blocks_replay.py`, which is expected to fail.
+- **Symptom:** After the upgrade from 0.3.0, one dead node kept a session from trading for as long as it stayed dead.
+- **Cause:** Under 0.3.0 each node removed days by its own setting. The dead node may retain days that the others have removed, so [no boundary is logged](../retention-boundary.md#limits-of-the-plan), a replay of those reports waits, and its session cannot trade.
+- **Why silence cannot decide.** The node is dead in one run, and returns a moment later with those reports in another. The first needs `ReportsExpired`, and the second the reports, because a session gets them in order.
+  A timeout was [the earlier bug](silent_replica_expires_retained_reports.md).
+- **Fix:** That upgrade stops every node, so beside a dead one it needs `lotus admin resume-without`. The replicas record the nodes that it names. While only those have not reported, a session's replay skips what the others lack.
+  No boundary is logged, so nothing is deleted, and the reports can be replayed again once the node returns. Subscribers still wait.
+- **What remains:** The record is in memory. A replica that restarts later without the command waits again, and `lotus status` names the node and the command that expires the days.
+- **Test:** `skips_the_reports_that_only_an_excused_replica_holds_until_it_returns` in `lotus-sim`.

@@ -25,7 +25,7 @@ use contents::{
 };
 use lotus_config::{ClusterConfig, Transaction, WriteMode, open_text, write_file};
 use lotus_partition::journal_copy::CopyName;
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -33,6 +33,7 @@ use std::fs;
 use std::io::BufReader;
 use std::os::unix::fs::fchown;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
 /// The version of the description and of the set of files.
@@ -92,7 +93,7 @@ fn write_backup(
     bases: &[(PathBuf, u16)],
     transaction: &mut Transaction,
 ) -> Result<String> {
-    let start_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    let end_time = Mutex::new(SystemTime::now());
     check_empty_directory(directory)?;
 
     let mut led_partitions = BTreeMap::<u16, Vec<(PartitionId, u64)>>::new();
@@ -116,7 +117,7 @@ fn write_backup(
             format!("partition {} has no leader: {}", partition.id, partition.describe_replicas())
         };
         led_partitions
-            .entry(partition.leader.with_context(describe)?)
+            .entry(partition.leader.or(partition.find_node_awaiting_skip()).with_context(describe)?)
             .or_default()
             .push((partition.id, partition.commit_index));
     }
@@ -142,12 +143,17 @@ fn write_backup(
         for (id, min_index) in partitions {
             let (name, base) = (format_copy_name(id, node), find_base(id).cloned());
             let request = BackupRequest { directory: staging_path.clone(), min_index, base };
-            client.post_to_replica::<()>((id, "backup"), &request)?;
+            if let Some(Timestamp(time_ns)) = client.post_to_replica((id, "backup"), &request)? {
+                let mut end_time = end_time.lock().unwrap_or_else(PoisonError::into_inner);
+                *end_time = end_time.min(SystemTime::UNIX_EPOCH + Duration::from_nanos(time_ns));
+            }
             fs::rename(staging_path.join(&name), directory.join(&name))
                 .with_context(|| format!("cannot move {name} from {}", staging_path.display()))?;
         }
         Ok(fs::remove_dir(staging_path)?)
     })?;
+    let end_time = end_time.into_inner().unwrap_or_else(PoisonError::into_inner);
+    let complete_until = humantime::format_rfc3339_millis(end_time).to_string();
     let copies = read_complete_copies(directory)
         .context("the backup directory must be shared with every node")?;
 
@@ -166,11 +172,11 @@ fn write_backup(
         logins_file: Some(config.logins_file.clone()),
         firms_file: Some(config.firms_file.clone()),
         archive_path: archive_links::resolve_relative_archive(config),
-        complete_until: Some(start_time.clone()),
+        complete_until: Some(complete_until.clone()),
         fingerprints: compute_fingerprints(directory, &copies)?,
     };
     write_file(&directory.join(DESCRIPTION_FILE), &description.format_file()?, WriteMode::Create)?;
-    check_backup(directory).map(|()| start_time)
+    check_backup(directory).map(|()| complete_until)
 }
 
 /// Fails if `directory` has anything but what nodes have written for runs that had already failed.

@@ -14,9 +14,14 @@ impl Node {
     /// Calls [`Group::resume_without`](lotus_replication::Group::resume_without), if the node has a replica.
     pub fn resume_without(&self, group: GroupId, nodes: &[NodeId]) -> bool {
         let absent_nodes = nodes.iter().copied().filter(|node| node.get_index() < MAX_NODE_COUNT);
-        let is_accepted = self
-            .find_group(group)
-            .is_some_and(|group| group.resume_without(absent_nodes.collect()));
+        let absent_nodes = absent_nodes.collect();
+        let is_accepted =
+            self.find_group(group).is_some_and(|group| group.resume_without(absent_nodes));
+        if let Some(partition) =
+            self.find_partition(lotus_types::PartitionId(group.0)).filter(|_| is_accepted)
+        {
+            partition.excuse_nodes(absent_nodes);
+        }
         tracing::warn!(
             group = group.0,
             ?nodes,

@@ -143,13 +143,20 @@ impl Node {
     }
 }
 
+/// A rebuild that stays in one entry for this long no longer keeps its node from being ready.
+const MIN_HANG_SECONDS: u64 = 10;
+
 impl NodeStatus {
     /// Returns why the node should get no new members, and no other node should be restarted or
     /// lose its disk yet.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
-        // A failed ledger stops all of its replicas, which must not take their gateways out of service.
-        let can_serve = |PartitionStatus { phase, replica, stop_cause, .. }: &PartitionStatus| {
-            replica.is_learner || phase.is_running() || stop_cause.is_some()
+        // A ledger that fails or hangs does so on all of its replicas, which must not take their
+        // gateways out of service.
+        let can_serve = |partition: &PartitionStatus| {
+            partition.replica.is_learner
+                || partition.phase.is_running()
+                || partition.stop_cause.is_some()
+                || partition.long_entry.is_some_and(|entry| entry.seconds >= MIN_HANG_SECONDS)
         };
         if self.control.state != NodeState::Active {
             return Err("the node is draining");

@@ -13,8 +13,8 @@ use lotus_book::Book;
 use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents, get_fork_count};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{
-    Amendments, ApplyError, Command, EntryHeader, NumberedStream, OutputSink, ProtectionCommand,
-    Replay, RoutedReport, SourcePosition,
+    Amendments, ApplyError, Command, CommandPosition, EntryHeader, NumberedStream, OutputSink,
+    ProtectionCommand, Replay, RoutedReport, SourcePosition,
 };
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
@@ -42,6 +42,16 @@ pub enum AuditError {
         /// The cause.
         source: HistoryError,
     },
+    /// A replay has ended at a command that makes a book fail, and that no replica has passed.
+    #[error(
+        "partition {partition} ends in entry {index}, where a command fails and awaits its skip record"
+    )]
+    AwaitingSkip {
+        /// The partition.
+        partition: PartitionId,
+        /// The entry of that command.
+        index: u64,
+    },
     /// A replica's state differs from the state that the partition's history gives.
     #[error(
         "partition {partition}: the {subject} of node {node} at index {index} differs from the log of node {reference_node}"
@@ -67,8 +77,10 @@ pub struct VerifySummary {
     pub replica_count: usize,
     /// The highest index that is committed on all of them.
     pub common_index: u64,
-    /// The last index of the most up-to-date log.
+    /// The last index of the most up-to-date log, or that before the command which it awaits to skip.
     pub last_index: u64,
+    /// Whether the next entry has such a command.
+    pub is_awaiting_skip: bool,
     /// The snapshots that were compared with the replayed state.
     pub snapshot_count: usize,
     /// The resting orders at `last_index`.
@@ -371,8 +383,24 @@ impl ClusterJournals {
     /// Replays every replica's retained history. Each one's books, sessions and counters must
     /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
     pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
+        match self.verify_prefix(partition, u64::MAX) {
+            Err(AuditError::AwaitingSkip { index, .. }) => (self
+                .verify_prefix(partition, index - 1))
+            .map(|summary| VerifySummary { is_awaiting_skip: true, ..summary }),
+            result => result,
+        }
+    }
+
+    fn verify_prefix(
+        &self,
+        partition: PartitionId,
+        max_index: u64,
+    ) -> Result<VerifySummary, AuditError> {
         let mut replicas = self.get_replicas(partition)?.to_vec();
-        replicas.iter_mut().for_each(|replica| replica.log.tolerates_damage = false);
+        for replica in &mut replicas {
+            replica.log.tolerates_damage = false;
+            replica.commit_index = replica.commit_index.min(max_index);
+        }
         let replicas = &replicas[..];
         let (reference, start_index) = (&replicas[0], find_start_index(replicas));
         let describe = |replica: &ReplicaLog, source: lotus_journal::Error| AuditError::Replay {
@@ -385,7 +413,7 @@ impl ClusterJournals {
         let mut summary = VerifySummary {
             replica_count: replicas.len(),
             common_index: replicas.iter().map(|replica| replica.commit_index).min().unwrap_or(0),
-            last_index: reference.last_position.index,
+            last_index: reference.last_position.index.min(max_index),
             ..VerifySummary::default()
         };
         for replica in replicas {
@@ -425,7 +453,7 @@ impl ClusterJournals {
                     is_equal.then_some(()).ok_or_else(|| create_divergence(replica, subject, index))
                 });
             }
-            result.is_ok()
+            result.is_ok() && index < max_index
         })?;
         result?;
         if let Some((&index, claims)) = claims.first_key_value() {
@@ -512,7 +540,15 @@ fn replay_replica(
         }
         Ok(replay)
     };
-    run().map_err(|source| AuditError::Replay { partition, node: replica.node, source })
+    let mut snapshots = replicas.iter().flat_map(|replica| replica.log.archive.list_snapshots());
+    run().map_err(|source| match source {
+        HistoryError::Apply(ApplyError::BookFailed(CommandPosition { index, .. }))
+            if snapshots.all(|snapshot_index| snapshot_index < index) =>
+        {
+            AuditError::AwaitingSkip { partition, index }
+        }
+        source => AuditError::Replay { partition, node: replica.node, source },
+    })
 }
 
 struct RecordSink<F>(F);

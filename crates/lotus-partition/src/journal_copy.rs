@@ -3,11 +3,14 @@
 //! A copy is a data directory with one group, which [`lotus_journal::read_store`] reads.
 
 use crate::Partition;
-use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
+use crate::history::{HistoryError, LogView, apply_log, is_amendment, load_snapshot};
 use crate::status::PartitionPhase;
 use lotus_journal::Coverage;
-use lotus_types::PartitionId;
+use lotus_ledger::EntryHeader;
+use lotus_ledger::encoding::decode_sequence;
+use lotus_types::{PartitionId, Timestamp};
 use std::fmt;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -66,6 +69,8 @@ pub struct Backup {
     log: LogView,
     commit_index: u64,
     phase: PartitionPhase,
+    /// The entry with a command that awaits its skip record. The copy ends before it.
+    failed_index: Option<u64>,
     hash_seed: u64,
     base_path: Option<PathBuf>,
 }
@@ -87,6 +92,7 @@ impl Backup {
                     true => PartitionPhase::Mirroring,
                     false => partition.get_phase(),
                 },
+                failed_index: partition.last_failure.get().map(|position| position.index),
                 hash_seed: partition.hash_seed,
                 base_path: None,
             }
@@ -104,6 +110,33 @@ impl Backup {
     /// not be written.
     pub fn is_final(&self) -> bool {
         matches!(self.phase, PartitionPhase::Standby | PartitionPhase::Trading)
+    }
+
+    /// If the replica awaits a skip record, ends the complete capture before that command's entry, which
+    /// makes it final. Returns the entry's timestamp: the copy has whatever was acknowledged earlier.
+    /// It blocks.
+    pub fn exclude_failed_entry(&mut self) -> Result<Option<Timestamp>, HistoryError> {
+        let is_waiting = self.phase == PartitionPhase::AwaitingSkip;
+        let Some(index) = self.failed_index.filter(|_| is_waiting) else { return Ok(None) };
+        let (mut timestamp, mut has_amendment) = (None, false);
+        self.log.visit_entries(index, |entry| {
+            if entry.index == index
+                && let Ok((EntryHeader::Commands { timestamp: time }, _)) =
+                    decode_sequence::<_, ()>(&entry.data)
+            {
+                timestamp = Some(time);
+            }
+            has_amendment |= is_amendment(entry);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        // The copy would lack a record that changes the effect of its commands.
+        if has_amendment || timestamp.is_none() {
+            return Ok(None);
+        }
+        self.log.archived_index = self.log.archived_index.min(index - 1);
+        self.log.tail.retain(|entry| entry.index < index);
+        (self.commit_index, self.phase) = (index - 1, PartitionPhase::Standby);
+        Ok(timestamp)
     }
 
     /// Makes the copy share the files of that of `node` in the earlier backup `directory`, and take its name.
@@ -205,6 +238,7 @@ mod tests {
             log: view,
             commit_index,
             phase: PartitionPhase::Standby,
+            failed_index: None,
             hash_seed: 1,
             base_path: None,
         };

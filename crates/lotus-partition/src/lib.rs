@@ -63,7 +63,7 @@ pub use mirror::{
 pub use publication::{
     CopySearch, FeedConsumer, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
 };
-pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
+pub use status::{LongEntry, PartitionPhase, PartitionStatus, RetentionStatus};
 pub use trace::{OrderState, OrderTrace, TraceFilter};
 
 use instrument::Owners;
@@ -257,6 +257,7 @@ impl Partition {
             partition: self.id,
             phase: self.get_phase(),
             stop_cause: self.find_stop().map(|stop| stop.0),
+            long_entry: self.applier.call(|applier, _| applier.find_long_entry()).ok().flatten(),
             wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,

@@ -145,6 +145,16 @@ impl Partition {
         let _ = self.retention_coordinator.call(|process, _| process.reports.insert(node, report));
     }
 
+    /// Records that an operator has resumed without `nodes`. A session's replay then skips the reports
+    /// that only those may retain, so that it can trade. Nothing is removed for that.
+    pub fn excuse_nodes(&self, nodes: lotus_transport::NodeSet) {
+        let _ = self.retention_coordinator.call(|process, _| process.excused_nodes = nodes);
+    }
+
+    pub(crate) fn get_assumed_boundary(&self) -> u64 {
+        self.retention_coordinator.call(|process, _| process.assumed_boundary).unwrap_or(0)
+    }
+
     pub(crate) fn get_retention_status(&self) -> RetentionStatus {
         let mut status =
             self.retention.call(|process, _| process.status.clone()).unwrap_or_default();

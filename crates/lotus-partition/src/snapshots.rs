@@ -7,7 +7,6 @@
 use super::Partition;
 use crate::history::{HistoryError, LogView, RETRY_DELAY, write_due_snapshots};
 use lotus_book::{OrderPool, PoolCapture};
-use lotus_journal::Archive;
 use lotus_ledger::{InstrumentIndex, Ledger};
 use lotus_options::VenueOptions;
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
@@ -48,6 +47,8 @@ pub(crate) struct SnapshotSchedule {
     has_cache_dependent_rules: bool,
     /// The last index at which a snapshot was due and not captured, until a job recomputes it.
     missed_index: Option<u64>,
+    /// The index at which the current interval has started.
+    start_index: u64,
 }
 
 impl SnapshotSchedule {
@@ -62,6 +63,7 @@ impl SnapshotSchedule {
             due_report_count: 0,
             has_cache_dependent_rules: ledger.get_rules_version() < 5,
             missed_index: None,
+            start_index: 0,
         };
         schedule.start_interval(ledger, pool);
         schedule
@@ -69,6 +71,7 @@ impl SnapshotSchedule {
 
     #[cold]
     fn start_interval(&mut self, ledger: &Ledger, pool: &OrderPool) {
+        self.start_index = ledger.applied_index;
         let length = ledger.estimate_snapshot_length(pool);
         let interval = (length * LOG_BYTES_PER_SNAPSHOT_BYTE).min(MAX_INTERVAL_BYTES.max(length));
         let interval = interval.max(self.min_interval_bytes);
@@ -110,13 +113,9 @@ impl SnapshotSchedule {
     }
 }
 
-/// Writes a snapshot, unless the disk is full.
-pub(crate) fn store_snapshot(
-    archive: &Archive,
-    index: u64,
-    bytes: &[u8],
-) -> Result<(), HistoryError> {
-    match archive.write_snapshot(index, bytes) {
+/// Accepts that a snapshot was not written because the disk is full.
+pub(crate) fn tolerate_full_disk(result: Result<(), HistoryError>) -> Result<(), HistoryError> {
+    match result {
         // Retention recomputes the snapshots that it needs.
         Err(error) if error.is_disk_full() => tracing::warn!(%error, "omitting a snapshot"),
         result => result?,
@@ -141,6 +140,12 @@ impl Snapshotter {
     pub fn new(schedule: SnapshotSchedule) -> Self {
         let (captures, retry_time) = (VecDeque::new(), Time::ZERO);
         Self { schedule, scan: None, captures, job: None, retry_time, requested_index: 0 }
+    }
+
+    /// Returns the last index at which a snapshot was due.
+    #[inline]
+    pub fn get_last_due_index(&self) -> u64 {
+        self.schedule.start_index
     }
 
     /// Starts a capture if one is due at the entry that has just been applied.
@@ -226,13 +231,18 @@ impl Snapshotter {
         let capture = self.captures.pop_front_if(|(ledger, _)| ledger.applied_index == index);
         let job = if let Some((ledger, books)) = capture {
             let archive = group.get_archive();
-            let write = move || store_snapshot(&archive, index, &ledger.encode_capture(*books));
+            let write = move || {
+                let result = archive.write_snapshot(index, &ledger.encode_capture(*books));
+                tolerate_full_disk(result.map_err(Into::into))
+            };
             system.spawn_job(queue, waker, write)
         } else {
             self.schedule.missed_index = None;
             let (log, amendments) = (LogView::start_capture(group, index), ledger.get_amendments());
             let (options, hash_seed) = (*options, *hash_seed);
-            let write = move || write_due_snapshots(&log, &amendments, &options, hash_seed);
+            let write = move || {
+                tolerate_full_disk(write_due_snapshots(&log, &amendments, &options, hash_seed))
+            };
             system.spawn_job(queue, waker, write)
         };
         self.job = Some((index, job));

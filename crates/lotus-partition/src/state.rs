@@ -49,10 +49,10 @@ pub(super) enum Progress {
 impl PartitionState {
     /// The owners must already have the books of `rebuilt`.
     pub fn new(rebuilt: Rebuilt, partition: &Partition) -> Self {
-        let Rebuilt { replay, reports, feed, schedule, recorder } = rebuilt;
+        let Rebuilt { replay, reports, feed, schedule, recording, .. } = rebuilt;
         let snapshotter = Snapshotter::new(schedule);
         Self {
-            recording: recorder.map(|recorder| Recording::new(recorder, &replay.ledger, partition)),
+            recording: Recording::new(recording, &replay.ledger, partition),
             ledger: replay.ledger,
             pool: replay.books.pool,
             reports,
@@ -166,7 +166,7 @@ impl PartitionState {
             batch.flush(reports, feed_messages);
         }
         if let Some(recording) = recording {
-            recording.finish_slice(ledger);
+            recording.finish_slice(ledger, snapshotter.get_last_due_index());
         }
         self.publisher.publish(partition, ledger, &self.reports, &messages);
         if trade_count > 0 && group.get_serving_term().is_some() {

@@ -14,6 +14,9 @@ pub struct PartitionStatus {
     /// Why it only stores entries, after a failure of its ledger. The phase is then `Rebuilding`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_cause: Option<String>,
+    /// The entry that it has been applying for over a second. No request is answered meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub long_entry: Option<LongEntry>,
     /// Why this leader does not follow the schedule.
     pub wait_cause: Option<lotus_days::WaitCause>,
     /// The number of instruments, including probes and delisted ones.
@@ -34,6 +37,15 @@ pub struct PartitionStatus {
     pub replica: GroupStatus,
     /// The state of its closed days.
     pub retention: RetentionStatus,
+}
+
+/// An entry with a command that is long or, after a defect, endless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LongEntry {
+    /// Its log index.
+    pub index: u64,
+    /// How long the replica has been applying it.
+    pub seconds: u64,
 }
 
 /// How far a replica is with the snapshots, copies and removals that follow closed days.

@@ -4,7 +4,7 @@ use super::tolerance::{Redundancy, RelayedLink, list_relayed_links};
 use super::{DIVERGENCE_WARNING, NodeReport, format_variant};
 use lotus_days::WaitCause;
 use lotus_node::NodeStatus;
-use lotus_partition::PartitionPhase;
+use lotus_partition::{LongEntry, PartitionPhase};
 use lotus_placement::Layout;
 use lotus_replication::{GroupStatus, Readiness, RecoveryPhase};
 use lotus_transport::{CONTROL_GROUP, GroupId};
@@ -29,6 +29,9 @@ pub struct PartitionSummary {
     is_elected: bool,
     /// Why that replica does not follow the schedule.
     pub wait_cause: Option<WaitCause>,
+    /// The entry that the leader, or without one any replica, has been applying for over a second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub long_entry: Option<LongEntry>,
     /// Whether that replica has started any generation that was due.
     #[serde(skip)]
     pub has_resumed: bool,
@@ -140,6 +143,13 @@ impl PartitionSummary {
         self.replicas.iter().find(|replica| replica.state == state).map(|replica| replica.node)
     }
 
+    /// Returns the node with the longest log, among the replicas that vote to skip a command.
+    pub fn find_node_awaiting_skip(&self) -> Option<u16> {
+        let state = format_variant(PartitionPhase::AwaitingSkip);
+        let replicas = self.replicas.iter().filter(|replica| replica.state == state);
+        replicas.min_by_key(|replica| replica.lag).map(|replica| replica.node)
+    }
+
     /// Fails if `node` has a replica, which cannot move because another target voter has diverged.
     pub(super) fn check_divergence(&self, NodeId(node): NodeId) -> anyhow::Result<()> {
         let is_host = self.replicas.iter().any(|replica| replica.node == node);
@@ -175,7 +185,12 @@ impl PartitionSummary {
             nodes.sort();
             nodes
         };
-        if self.leader.is_some() {
+        if let Some(LongEntry { index, .. }) = self.long_entry {
+            format!(
+                "the end of a long command in entry {index}; one that never ends needs a restart \
+                 with a repaired release"
+            )
+        } else if self.leader.is_some() {
             "replicas whose disks are stalled or low on space".to_owned()
         } else if let Some(cause) = self.wait_cause {
             format!("their schedule, because {cause}; `lotus admin phase` needs no schedule")
@@ -253,6 +268,7 @@ impl PartitionSummary {
 struct ReplicaView<'a> {
     phase: PartitionPhase,
     is_stopped: bool,
+    long_entry: Option<LongEntry>,
     is_generation_current: bool,
     replica: &'a GroupStatus,
 }
@@ -268,6 +284,7 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
         return Some(ReplicaView {
             phase,
             is_stopped: false,
+            long_entry: None,
             is_generation_current: true,
             replica,
         });
@@ -276,6 +293,7 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
     Some(ReplicaView {
         phase: partition.phase,
         is_stopped: partition.stop_cause.is_some(),
+        long_entry: partition.long_entry,
         is_generation_current: partition.is_generation_current,
         replica: &partition.replica,
     })
@@ -335,8 +353,13 @@ pub(super) fn summarize_group(
     let is_settled = leader.is_some_and(|(_, ReplicaView { replica, .. })| {
         replica.is_settled && replica.target_voters == layout.placement.get_voters(group)
     });
+    let long_entry = match leader {
+        Some((_, view)) => view.long_entry,
+        None => views().find_map(|(_, view)| view.long_entry),
+    };
     let (leader, leader_view) = leader.map(|(node, view)| (node, view.replica)).unzip();
-    let is_trading = !is_mirroring && leader_view.is_some_and(has_working_disks);
+    let is_trading =
+        !is_mirroring && long_entry.is_none() && leader_view.is_some_and(has_working_disks);
     let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
         node,
         state: match view {
@@ -425,6 +448,7 @@ pub(super) fn summarize_group(
         is_trading,
         is_mirroring,
         is_unknown,
+        long_entry,
         wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
             get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
         }),
@@ -475,6 +499,7 @@ mod tests {
             is_unknown: false,
             is_elected: false,
             wait_cause: None,
+            long_entry: None,
             has_resumed: false,
             lacks_demoted_voter: false,
             term: 1,

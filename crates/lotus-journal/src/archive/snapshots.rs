@@ -1,5 +1,6 @@
 //! The application's snapshots: whole for the application, and in parts for transfers.
 
+use std::io;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Archive, lock};
 use crate::directory::Directory;
+use crate::error::IoContext;
 use crate::format::{
     BodySummary, FILE_HEADER_SIZE, FileKind, FileLabel, create_digest, encode_summary_header,
     new_body_damage,
@@ -74,6 +76,16 @@ impl Archive {
     /// Atomically writes and syncs the application's state after the entry at `index`.
     pub fn write_snapshot(&self, index: u64, bytes: &[u8]) -> Result<()> {
         self.prepare_write()?;
+        let (length, available_length) =
+            (bytes.len() as u64, self.0.directory.read_available_bytes()?);
+        if length > available_length {
+            // The attempt would use up the space that is reserved for cancels.
+            let message =
+                format!("a snapshot needs {length} bytes, but {available_length} are available");
+            let cause = io::Error::new(io::ErrorKind::StorageFull, message);
+            return Err(cause)
+                .add_context("write", &self.0.directory.path.join(get_snapshot_name(index)));
+        }
         let trailer = self.compute_origin(index)?.encode_trailer();
         let header = encode_summary_header(
             self.get_snapshot_label(index),

@@ -4,6 +4,7 @@ mod digest_votes;
 pub(crate) mod digests;
 mod generation;
 mod lag;
+mod long_entry;
 pub(crate) mod unconfirmed;
 
 use super::Partition;
@@ -55,6 +56,7 @@ pub struct Applier {
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
     lag: lag::ApplyLag,
+    long_entry: long_entry::LongEntryTimer,
     /// The consecutive slices that have ended inside a command.
     slice_count: u64,
     /// Exists while this replica serves the gateways, which it does only in [`Phase::Running`].
@@ -87,6 +89,7 @@ impl Applier {
             phase: Phase::Stopped,
             has_caught_up: false,
             lag: lag::ApplyLag::default(),
+            long_entry: Default::default(),
             slice_count: 0,
             leader: None,
             stream_requests: StreamRequests::default(),
@@ -218,8 +221,9 @@ impl Applier {
         self.partition.applier.wake();
     }
 
-    /// Does what a leader does periodically.
-    pub(crate) fn tick_leader(&mut self) {
+    /// Must be called a few times per second.
+    pub(crate) fn handle_tick(&mut self) {
+        self.sample_paused_entry();
         if let (Some(leader), Some(state)) = (&self.leader, self.get_state()) {
             leader.propose_rules(&state.ledger);
         }
@@ -237,9 +241,9 @@ impl Applier {
     /// Drops the commands that are not proposed yet. The replica may serve again in the same term.
     pub fn stop_serving(&mut self) {
         if let Some(leader) = self.leader.take() {
-            self.stream_requests = leader.stop();
             let applied_index = self.get_ledger().map(|ledger| ledger.applied_index);
-            self.digest_votes.handle_serving_end(applied_index);
+            self.digest_votes.handle_serving_end(leader.term, applied_index);
+            self.stream_requests = leader.stop();
         }
     }
 
@@ -362,8 +366,8 @@ impl Applier {
         if !self.digest_votes.discard_jobs.is_empty() {
             self.poll_discard_jobs();
         }
-        let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
-        let Some(result) = job.try_take() else { return Ok(()) };
+        let Phase::Rebuilding(job, last_index) = &mut self.phase else { return Ok(()) };
+        let Some(result) = job.poll_result(&self.partition) else { return Ok(()) };
         let partition = &self.partition;
         let result = match result {
             Ok(result) => result,

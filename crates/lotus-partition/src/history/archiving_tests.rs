@@ -79,6 +79,37 @@ fn create_replica_with_gap(day_count: u32) -> (TestLog, TestLog) {
 }
 
 #[test]
+fn frees_a_disk_that_has_no_space_for_the_snapshot_at_a_cut() {
+    let mut log = TestLog::new();
+    for first_id in [1, 201, 401] {
+        log.append_actions(1, (first_id..first_id + 200).map(|id| create_order(id, Side::Sell, 1)));
+        let (index, state) = (log.get_history().get_last_index(), log.apply_entries(&mut ()));
+        log.archive.write_snapshot(index, &state.encode_snapshot()).unwrap();
+    }
+    log.append_commands([Command::Market(MarketCommand::CutJournal(0))]);
+    let cut_index = log.get_history().get_last_index();
+    log.disk.set_capacity(Some(log.disk.get_used_bytes() + 1000));
+    let create_days = |boundary| {
+        let ends = list_period_ends(&log.get_history().advance_state(None).unwrap().ledger);
+        let goal = RetentionGoal { boundary, due_boundary: cut_index, ..RetentionGoal::default() };
+        let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
+        ClosedDays::new(log.get_history(), ends, name, None, goal, Default::default())
+    };
+
+    let mut days = create_days(1);
+    while days.get_next_queue().is_some() {
+        days.run_step().unwrap();
+    }
+    assert_eq!((days.verified_index, log.archive.get_coverage().first_index), (cut_index, 1));
+    let error = finish_days(create_days(cut_index)).unwrap_err();
+    assert!(error.to_string().contains("a snapshot needs"), "{error}");
+    while log.archive.remove_expired_file().unwrap() {}
+    finish_days(create_days(cut_index)).unwrap();
+
+    assert_eq!(log.archive.get_coverage().first_index, cut_index);
+}
+
+#[test]
 fn replaces_the_copy_of_another_history_with_the_same_last_position() {
     for has_equal_last_entry in [false, true] {
         let original = TestLog::new();

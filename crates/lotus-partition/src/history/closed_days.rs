@@ -216,18 +216,37 @@ impl ClosedDays {
         !concerns_copy && !error.is_disk_full()
     }
 
+    /// Computes the snapshot at `index`, the end of a period. If the disk has no space for it, that period
+    /// still expires, and what precedes the newest snapshot is removed first.
+    fn write_missing_snapshot(&mut self, index: u64) -> Result<(), HistoryError> {
+        let History { log: LogView { archive, .. }, amendments, hash_seed, .. } = &self.history;
+        let log = LogView::new(archive.clone(), index, Vec::new());
+        match write_due_snapshots(&log, amendments, &self.venue_options, *hash_seed) {
+            Ok(()) => _ = archive.verify_snapshot(index)?,
+            Err(error) if error.is_disk_full() && index <= self.goal.boundary => {
+                let mut snapshots = archive.list_snapshots().into_iter();
+                let is_base = |&base: &u64| base < index && archive.verify_snapshot(base).is_ok();
+                snapshots.rfind(is_base).map(|base| archive.set_first_index(base)).transpose()?;
+                return Err(error);
+            }
+            Err(error)
+                if error.is_disk_full()
+                    && (self.verified_index + 1..=self.goal.due_boundary).contains(&index) =>
+            {
+                self.verified_index = index
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     pub fn run_step(&mut self) -> Result<(), HistoryError> {
         let archive = self.history.log.archive.clone();
         self.needs_pause = false;
         if let Some(index) = self.goal.peer_first_index.take() {
             return Ok(archive.lower_first_index(index)?);
         } else if let Some(index) = self.missing_snapshot.take() {
-            let History { amendments, hash_seed, .. } = &self.history;
-            let log = LogView::new(archive.clone(), index, Vec::new());
-            write_due_snapshots(&log, amendments, &self.venue_options, *hash_seed)?;
-            // This fails if the disk had no space for it.
-            archive.verify_snapshot(index)?;
-            return Ok(());
+            return self.write_missing_snapshot(index);
         }
 
         let first_retained_index = archive.get_coverage().first_index;
@@ -307,9 +326,12 @@ impl ClosedDays {
             self.finished_count += 1;
             return Ok(());
         }
-        if (is_expired || (is_due && day.index > self.verified_index) || later_days.is_empty())
-            && archive.verify_snapshot(day.index).is_err()
-        {
+        let needs_snapshot = if is_due {
+            day.index > self.verified_index
+        } else {
+            is_expired || later_days.is_empty()
+        };
+        if needs_snapshot && archive.verify_snapshot(day.index).is_err() {
             self.missing_snapshot = Some(day.index);
             return Ok(());
         }

@@ -243,7 +243,7 @@ fn get_generation_start(entry: &Entry) -> Option<(GenerationStart, Option<Discar
 }
 
 /// Returns whether `entry` can change the effect of an earlier one.
-pub(super) fn is_amendment(entry: &Entry) -> bool {
+pub(crate) fn is_amendment(entry: &Entry) -> bool {
     get_skipped_position(entry).is_some() || get_generation_start(entry).is_some()
 }
 

@@ -33,7 +33,7 @@ pub use break_search::{BreakSearch, TradeState};
 pub(crate) use closed_days::{ClosedDays, RetentionGoal, find_due_boundary, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub use identity::HistoryIdentity;
-pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
+pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position, is_amendment};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
 pub(crate) use rebuild::{RebuildJob, Rebuilt, write_due_snapshots};
@@ -72,6 +72,11 @@ pub enum HistoryError {
 }
 
 impl HistoryError {
+    /// Returns whether a write has failed for lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Storage(error) if error.is_disk_full())
+    }
+
     /// Returns whether the cause is a gap or damage, which the replica repairs from its peers.
     pub fn is_temporary(&self) -> bool {
         match self {

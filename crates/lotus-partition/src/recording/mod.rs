@@ -10,6 +10,7 @@ mod block;
 mod chunk_file;
 mod key;
 mod reader;
+mod rebuild;
 mod recorder;
 mod store;
 #[cfg(test)]
@@ -19,6 +20,7 @@ pub(crate) use batch::OutputBatch;
 pub(crate) use block::RecordedReport;
 pub(crate) use key::{Key, get_order_ids, is_trade_report};
 pub(crate) use reader::{Chunk, ChunkSet, select_consecutive, skip_chunks};
+pub(crate) use rebuild::RebuildRecording;
 pub(crate) use recorder::Recorder;
 
 use crate::Partition;
@@ -75,16 +77,19 @@ pub(crate) struct Recording {
 }
 
 impl Recording {
-    /// `recorder` must start after `ledger`.
-    pub fn new(recorder: Box<Recorder>, ledger: &Ledger, partition: &Partition) -> Self {
+    /// Continues the recording of the rebuild that has computed `ledger`, unless nothing is recorded.
+    pub fn new(rebuilt: RebuildRecording, ledger: &Ledger, partition: &Partition) -> Option<Self> {
+        let (recorder, unwritten) = (rebuilt.recorder?, rebuilt.chunks);
+        let start_index =
+            unwritten.first().map_or(recorder.get_start_index(), |it| it.span.start.entry_index);
         let (archive, max_chunk_length) =
             (partition.group.get_archive(), partition.options.chunk_length);
-        Self {
+        Some(Self {
             recorder,
             store: ChunkStore { stamp: compute_stamp(&archive, ledger), archive, max_chunk_length },
             amendment_count: count_amendments(ledger),
-            chunks: ChunkSet::default(),
-            unlisted_index: Some(ledger.applied_index),
+            chunks: ChunkSet { unwritten, ..ChunkSet::default() },
+            unlisted_index: Some(start_index),
             recomputed_chunks: Vec::new(),
             update_job: None,
             gap_job: None,
@@ -92,7 +97,7 @@ impl Recording {
             may_have_gap: true,
             next_search_time: partition.system.get_time() + FIRST_SEARCH_DELAY,
             itch_cursors: ItchCursors::default(),
-        }
+        })
     }
 
     /// Returns what a background job should free.
@@ -114,10 +119,14 @@ impl Recording {
         }
     }
 
-    /// Must follow each slice that `ledger` applies.
+    /// Must follow each slice that `ledger` applies. A chunk also ends after the last snapshot, at
+    /// `snapshot_index`, because a rebuild can record only what follows that.
     #[inline]
-    pub fn finish_slice(&mut self, ledger: &Ledger) {
+    pub fn finish_slice(&mut self, ledger: &Ledger, snapshot_index: u64) {
         if let Some(chunk) = self.recorder.finish_slice(ledger) {
+            self.add_chunk(chunk);
+        } else if self.recorder.get_start_index() < snapshot_index && !ledger.is_paused() {
+            let chunk = self.recorder.finish_chunk(ledger);
             self.add_chunk(chunk);
         }
     }

@@ -3,7 +3,6 @@
 use super::block::{BlockEncoder, OutputCounts};
 use super::key::{Key, get_order_ids, is_trade_report};
 use lotus_ledger::{Ledger, OutputSink, RoutedReport};
-use lotus_options::VenueOptions;
 use lotus_types::{FeedMessage, FirmId, ReportKind, charge_reductions, prefetch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -139,10 +138,6 @@ impl Recorder {
             itch_revision: ledger.itch.get_revision(),
             period_count: count_periods(ledger),
         }
-    }
-
-    pub fn create_if_enabled(ledger: &Ledger, options: &VenueOptions) -> Option<Box<Self>> {
-        (options.chunk_length > 0).then(|| Box::new(Self::new(ledger, options.chunk_length)))
     }
 
     pub(super) fn get_start_index(&self) -> u64 {

@@ -15,7 +15,7 @@ use lotus_types::{GatewayId, NodeId, charge_reductions};
 use std::time::Duration;
 
 /// How long a local scan may take before its queries are hedged: sent to the other replicas too.
-const HEDGE_DELAY: Duration = Duration::from_secs(2);
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ReplayQuery {
@@ -48,6 +48,7 @@ impl ReplayQuery {
 impl Replays {
     /// Starts the timer of a gateway's `query` that waits for a scan. `HEDGE_DELAY` counts from the
     /// start of the lane's step, so the later chunks of a replay do not wait for that step again.
+    /// After an overdue step there is no delay, so a slow disk costs a replay only one.
     pub(super) fn schedule_hedge(
         &mut self,
         query: ReplayQuery,
@@ -56,8 +57,9 @@ impl Replays {
         now: Time,
     ) {
         if query.nonce.is_some() && hedge_time.is_none() {
-            let start_time = self.lanes[lane_index].scans.first_attempt_time.unwrap_or(now);
-            let time = *hedge_time.insert(now.max(start_time + HEDGE_DELAY));
+            let scans = &self.lanes[lane_index].scans;
+            let delay = if scans.was_overdue { Duration::ZERO } else { HEDGE_DELAY };
+            let time = *hedge_time.insert(now.max(scans.first_attempt_time.unwrap_or(now) + delay));
             self.hedge_timers.insert((time, (query.session, query.gateway)));
         }
     }

@@ -313,6 +313,12 @@ impl Replays {
         if let Some(&expired_number) = self.expired_numbers.get(&session)
             && after_number < expired_number
         {
+            if partition.group.get_archive().get_coverage().first_index
+                > ledger.retention_boundary.max(1)
+            {
+                // An excused replica may return with these reports.
+                self.expired_numbers.remove(&session);
+            }
             // The session must reach the fork, which voids reports that it may have.
             let last_report_number =
                 fork.map_or(expired_number, |fork| fork.last_number.min(expired_number));

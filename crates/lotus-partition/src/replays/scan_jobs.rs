@@ -1,5 +1,6 @@
 //! Runs the steps of one [`ReportScanner`] as background jobs.
 
+use super::hedging::HEDGE_DELAY;
 use crate::Partition;
 use crate::history::{
     FoundReports, HistoryError, RETRY_DELAY, ReplayRequest, ReportScanner, StepResults,
@@ -22,6 +23,8 @@ pub(super) struct ScanJobs {
     pub requests: BTreeMap<SessionId, ReplayRequest>,
     /// The time of the first attempt at a step since the last one that succeeded.
     pub first_attempt_time: Option<Time>,
+    /// Whether that step took [`HEDGE_DELAY`] or more.
+    pub was_overdue: bool,
     /// `None` during a job, and after the idle timeout.
     pub scanner: Option<ReportScanner>,
     job: Option<Job<(ReportScanner, Result<StepResults, HistoryError>)>>,
@@ -40,7 +43,10 @@ impl ScanJobs {
             let (scanner, result) = result.map_err(ExitReason::from_error)?;
             (self.job, self.scanner, self.next_step_time) = (None, Some(scanner), now);
             match partition.unwrap_history_result(Ok(result))? {
-                Some(results) => (self.results, self.first_attempt_time) = (results, None),
+                Some(results) => {
+                    let start_time = self.first_attempt_time.take().unwrap_or(now);
+                    (self.results, self.was_overdue) = (results, now >= start_time + HEDGE_DELAY);
+                }
                 None => self.next_step_time += RETRY_DELAY,
             }
         }
@@ -78,10 +84,12 @@ impl ScanJobs {
             return Some(self.next_step_time);
         }
         self.first_attempt_time.get_or_insert(now);
-        let Some(history) = state.capture_history(partition) else {
+        let Some(mut history) = state.capture_history(partition) else {
             self.next_step_time = now + RETRY_DELAY;
             return Some(self.next_step_time);
         };
+        history.retention_boundary =
+            history.retention_boundary.max(partition.get_assumed_boundary());
         let mut scanner = self.scanner.take().unwrap_or_default();
         let requests = std::mem::take(&mut self.requests);
         self.job =

@@ -62,11 +62,16 @@ impl ReplicaReports {
     /// Returns the index before which the replicas have removed their entries without a logged
     /// boundary, as releases before 0.4.0 did. A restored history can start at one too.
     fn find_common_start(&self, due_boundary: u64) -> Option<u64> {
-        let held_index = self.reports.iter().map(|report| report.first_held_index).min()?;
-        let starts = self.reports.iter().map(|report| report.first_index);
-        let index = starts.filter(|index| *index <= held_index).max()?;
+        let index = self.find_reported_start()?;
         let is_due = index <= due_boundary && self.reports.len() >= self.count_required_replicas();
         (self.is_complete || is_due).then_some(index)
+    }
+
+    /// Returns the index before which no replica that has reported holds an entry.
+    pub fn find_reported_start(&self) -> Option<u64> {
+        let held_index = self.reports.iter().map(|report| report.first_held_index).min()?;
+        let starts = self.reports.iter().map(|report| report.first_index);
+        starts.filter(|index| *index <= held_index).max()
     }
 
     /// Returns the lowest start of a replica that holds unexpired entries before `first_index`.

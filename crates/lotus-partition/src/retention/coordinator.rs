@@ -30,12 +30,26 @@ pub(crate) struct RetentionCoordinator {
     goal: RetentionGoal,
     /// The boundary that is due even if a standby site lacks the entries before it.
     overdue_boundary: u64,
+    /// The replicas without which an operator has resumed, and which have been absent since.
+    pub excused_nodes: NodeSet,
+    /// The start of the history that all other replicas hold, while only those are silent. Otherwise 0.
+    pub assumed_boundary: u64,
 }
 
 impl RetentionCoordinator {
     pub fn new(partition: Rc<Partition>) -> Self {
         let (reports, error, policy, goal, overdue_boundary) = Default::default();
-        Self { partition, reports, error, policy, goal, overdue_boundary }
+        let (excused_nodes, assumed_boundary) = Default::default();
+        Self {
+            partition,
+            reports,
+            error,
+            policy,
+            goal,
+            overdue_boundary,
+            excused_nodes,
+            assumed_boundary,
+        }
     }
 
     /// Takes the policy and the goal from `ledger`, and returns its generation.
@@ -96,7 +110,7 @@ impl RetentionCoordinator {
         let (partition, archive) = (self.partition.clone(), self.partition.group.get_archive());
         let RetentionGoal { boundary, due_boundary, .. } = self.goal;
         let first_index = archive.get_coverage().first_index;
-        (self.error, self.goal.peer_first_index) = (None, None);
+        (self.error, self.goal.peer_first_index, self.assumed_boundary) = (None, None, 0);
         if self.reports.is_empty() && first_index.max(due_boundary) <= boundary {
             return;
         }
@@ -114,6 +128,9 @@ impl RetentionCoordinator {
             has_archive_directory: partition.archive_directory.is_some(),
             standby_index: partition.get_standby_index(),
         });
+        if !silent_nodes.is_empty() && (silent_nodes - self.excused_nodes).is_empty() {
+            self.assumed_boundary = reports.find_reported_start().unwrap_or(0);
+        }
         let awaits_standby = due_boundary > boundary && reports.awaits_standby(due_boundary);
         let max_boundary = if awaits_standby { self.overdue_boundary } else { due_boundary };
         let may_discard = self.policy.discards_unarchived_days;
@@ -157,7 +174,9 @@ impl Process for RetentionCoordinator {
         context.set_timer(context.get_time() + POLL_INTERVAL);
         let partition = self.partition.clone();
         partition.maintain_recording();
-        let _ = partition.applier.call(|applier, _| applier.tick_leader());
+        let is_absent = |&node: &NodeId| partition.peers.is_suspected(node);
+        self.excused_nodes = self.excused_nodes.iter().filter(is_absent).collect();
+        let _ = partition.applier.call(|applier, _| applier.handle_tick());
         let generation = partition.access_ledger(|ledger| {
             partition.group.set_retention_boundary(ledger.retention_boundary);
             (!partition.is_generation_due(ledger)).then(|| self.follow_ledger(ledger))

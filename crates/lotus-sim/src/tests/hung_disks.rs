@@ -41,7 +41,10 @@ fn completes_a_replay_during_which_the_disk_of_the_leader_hangs() {
         simulation.run_for(SECOND)?;
         simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
         let now = simulation.now;
-        simulation.nodes[leader].occupy_job_queue(JobQueue::Query, now, 2 * SECOND);
+        // A standby would otherwise answer before the disk hangs.
+        for node in REPLICAS {
+            simulation.nodes[node].occupy_job_queue(JobQueue::Query, now, 2 * SECOND);
+        }
         let positions = vec![PartitionPosition {
             partition: PARTITION,
             last_report_number: 1,
@@ -56,6 +59,7 @@ fn completes_a_replay_during_which_the_disk_of_the_leader_hangs() {
         simulation.start_fault(&Fault::HangDisk { node: leader });
 
         assert!(connection.receive_messages(simulation, 1500 * MILLISECOND)?.iter().any(is_end));
+        assert_ne!(simulation.find_leader(PARTITION), Some(leader));
         Ok(())
     });
     assert_eq!(violations, [""; 0]);
@@ -124,8 +128,7 @@ fn replays_the_whole_history_from_a_standby_while_the_scan_of_the_leader_is_bloc
 }
 
 #[test]
-#[should_panic(expected = "the replay is incomplete")]
-fn known_issue_short_scan_steps_evade_hedge() {
+fn replays_from_a_standby_while_a_step_of_the_leader_is_moderately_slow() {
     let violations = run_script(0, adjust_plan, |simulation, Roles { leader, .. }| {
         simulation.run_for(SECOND)?;
         send_traffic(simulation, 800)?;

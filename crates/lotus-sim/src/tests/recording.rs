@@ -6,6 +6,8 @@ use crate::plan::Plan;
 use crate::random::SECOND;
 use crate::simulation::{Simulation, Verdict};
 use lotus_journal::FileSystem;
+use lotus_partition::{TraceFilter, TraceQuery, TraceSearch};
+use lotus_runtime::JobQueue;
 
 fn set_small_chunks(plan: &mut Plan) {
     set_small_files(plan);
@@ -82,4 +84,35 @@ fn gives_up_the_chunks_of_an_idle_partition_before_the_disk_is_critical() {
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn traces_an_order_from_the_chunks_directly_after_a_restart() {
+    for (seed, snapshot_interval_bytes) in [(0, 1 << 30), (1, 4096), (2, 4096)] {
+        let adjust_plan = |plan: &mut Plan| {
+            plan.venue.chunk_length = if seed == 0 { 2048 } else { 1 << 20 };
+            plan.venue.snapshot_interval_bytes = snapshot_interval_bytes;
+        };
+        let violations = find_violations(seed, adjust_plan, |simulation, Roles { third, .. }| {
+            send_traffic(simulation, 2000)?;
+            simulation.run_for(SECOND)?;
+            assert!(seed == 0 || !list_files(simulation, third, "snapshot").is_empty());
+            run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
+            simulation.run_for(ROUND_TRIP)?;
+            let now = simulation.now;
+            simulation.nodes[third].occupy_job_queue(JobQueue::Recompute, now, 3 * SECOND);
+            simulation.run_for(SECOND)?;
+
+            let history =
+                simulation.nodes[third].access_partition(simulation.now, PARTITION, |node| {
+                    node.find_partition(PARTITION).unwrap().capture_history()
+                });
+            let filter = TraceFilter { id: "1".to_owned(), symbol: None, session: None };
+            let query = TraceQuery { filter, first_day_number: 1 };
+            let mut search = TraceSearch::new(history.flatten().unwrap(), query);
+            assert!(search.run_step().unwrap().is_some(), "the trace replays the log");
+            simulation.run_for(3 * SECOND)
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
 }

@@ -302,6 +302,10 @@ fn run_after_first_day(is_expired: bool, script: impl Fn(&mut Simulation, Roles)
 
 /// Replaces the first member's connection with one that asks for the reports of the first day.
 fn request_replay(simulation: &mut Simulation) -> Connection {
+    request_replay_in_epoch(simulation, 1)
+}
+
+fn request_replay_in_epoch(simulation: &mut Simulation, epoch: u64) -> Connection {
     simulation.access_member(0, |member, context| member.disconnect(context));
     simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
     let position = PartitionPosition {
@@ -310,7 +314,7 @@ fn request_replay(simulation: &mut Simulation) -> Connection {
         is_urgent: true,
         generation_id: Default::default(),
     };
-    Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position])
+    Connection::log_in_with_positions(simulation, GATEWAY, epoch, vec![position])
 }
 
 /// Checks that the replay completes within 50 round trips, and whether it has the first day.
@@ -368,6 +372,35 @@ fn replays_the_unexpired_reports_that_only_a_silent_replica_holds_once_it_answer
             check_replay(simulation, connection, true)
         });
     }
+}
+
+#[test]
+fn skips_the_reports_that_only_an_excused_replica_holds_until_it_returns() {
+    run_after_first_day(false, |simulation, Roles { leader, successor, third, .. }| {
+        let stop = super::administration::create_stop(&[third], None);
+        simulation.start_fault(&stop);
+        remove_day_locally(simulation, &[leader, successor]);
+        super::administration::restart_nodes(simulation, &[leader, successor], None);
+        simulation.run_for(2 * SECOND)?;
+        let absent_nodes = [lotus_types::NodeId(third as u16)];
+        for node in [leader, successor] {
+            simulation.nodes[node].access_partition(simulation.now, PARTITION, |venue| {
+                assert!(venue.resume_without(lotus_journal::GroupId(PARTITION.0), &absent_nodes));
+            });
+            simulation.nodes[node].access_venue(simulation.now, |venue| {
+                venue.resume_without(lotus_transport::CONTROL_GROUP, &absent_nodes)
+            });
+        }
+        simulation.run_for(3 * SECOND)?;
+
+        let connection = request_replay(simulation);
+        check_replay(simulation, connection, false)?;
+
+        simulation.end_fault(&stop);
+        simulation.run_for(5 * SECOND)?;
+        let connection = request_replay_in_epoch(simulation, 2);
+        check_replay(simulation, connection, true)
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crate::output::format_time_in_force;
 use anyhow::Result;
 use lotus_admin::OpenedJournals;
+use lotus_partition::audit::AuditError;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
     OrderOptions, PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind,
@@ -54,7 +55,7 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
             Kind::Trades => find_broken_trades(opened, partition)?,
             _ => HashSet::new(),
         };
-        journals.replay_partition(partition, |record| match (kind, record) {
+        let result = journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
             (
                 Kind::Commands,
@@ -87,7 +88,11 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
                 written = write_trade(&mut output, session, &report, &broken_trades, &mut maker);
             }
             _ => {}
-        })?;
+        });
+        match result {
+            Err(error @ AuditError::AwaitingSkip { .. }) => eprintln!("warning: {error}"),
+            result => result?,
+        }
         written?;
     }
     Ok(output.flush()?)
@@ -111,7 +116,10 @@ fn find_broken_trades(
     if let Some(parts) = day_parts {
         has_day_ended = parts.replay_to_day_end(journals, partition, &mut visit)?;
     } else {
-        journals.replay_partition(partition, &mut visit)?;
+        match journals.replay_partition(partition, &mut visit) {
+            Err(AuditError::AwaitingSkip { .. }) => {}
+            result => result?,
+        }
     }
     if !has_day_ended && let Err(error) = opened.replay_later_directories(partition, visit) {
         eprintln!(

@@ -14,7 +14,7 @@ use lotus_admin::{
 };
 use lotus_bench::check_recording_files;
 use lotus_config::ClusterConfig;
-use lotus_partition::audit::VerifySummary;
+use lotus_partition::audit::{AuditError, VerifySummary};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -148,9 +148,14 @@ fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
                 replica_count,
                 common_index,
                 last_index,
+                is_awaiting_skip,
                 snapshot_count,
                 order_count,
             }) => {
+                if is_awaiting_skip {
+                    let index = last_index + 1;
+                    eprintln!("warning: {}", AuditError::AwaitingSkip { partition, index });
+                }
                 text += &format!(
                     "\n{partition:>9}  {replica_count:>8}  {common_index:>12}  {last_index:>10}  \
                      {snapshot_count:>9}  {order_count:>14}"
@@ -158,7 +163,7 @@ fn verify_partitions(opened: &OpenedJournals) -> Result<()> {
                 partitions.push(json!({
                     "id": partition, "replica_count": replica_count, "common_index": common_index,
                     "last_index": last_index, "snapshot_count": snapshot_count,
-                    "order_count": order_count,
+                    "order_count": order_count, "is_awaiting_skip": is_awaiting_skip,
                 }));
             }
             Err(error) => errors.push(error.to_string()),

@@ -10,6 +10,34 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 #[test]
+fn backs_up_verifies_and_exports_a_partition_that_awaits_a_skip_record() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    let output_directory = tempfile::tempdir().unwrap();
+    let backup = output_directory.path().join("backup");
+    venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
+    venue.run_command(&format!("order new buy AAPL 3 99 --session 1 {RETRIES}"), 0);
+    venue.cluster.stop_nodes(&[2]).unwrap();
+    let config = venue.cluster.get_config();
+    let fault = lotus_admin::NodeFault::PoisonInstrument { symbol: SYMBOL.to_string() };
+    venue.wait_for_status(|status| {
+        let is_waiting = status.partitions.iter().any(|it| it.find_node_awaiting_skip().is_some());
+        for node in config.nodes[..2].iter().filter(|_| !is_waiting) {
+            _ = lotus_admin::AdminClient::for_cluster(config, node.admin_address)
+                .inject_fault(&fault);
+        }
+        is_waiting
+    });
+
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.cluster.stop().unwrap();
+
+    assert!(!run_lotus("journal verify", &backup, 0).contains("awaits its skip record"));
+    assert!(venue.run_operator_command("journal verify", 0).contains("awaits its skip record"));
+    assert_eq!(list_trade_quantities(&backup), [3]);
+    assert_eq!(list_trade_quantities(venue.directory.path()), [3]);
+}
+
+#[test]
 fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
     let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
     let [backup, restored] = ["backup", "restored"].map(|name| output_directory.path().join(name));

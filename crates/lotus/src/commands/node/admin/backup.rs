@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use lotus_admin::BackupRequest;
 use lotus_partition::HistoryError;
 use lotus_partition::journal_copy::{Backup, COPY_STEP_INTERVAL};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Timestamp};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -51,11 +51,12 @@ async fn get_owner() -> Json<[u32; 2]> {
     Json([rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()])
 }
 
+/// Returns the time of the first entry that the copy omits, if a command awaits its skip record.
 async fn write_backup(
     State(api): State<Api>,
     Path(partition): Path<u16>,
     Json(BackupRequest { directory, min_index, base }): Json<BackupRequest>,
-) -> Answer<()> {
+) -> Answer<Option<Timestamp>> {
     let path = directory.clone();
     let resolve = move || path.canonicalize().ok().filter(|it| path.is_absolute() && it.is_dir());
     let Ok(Some(canonical_path)) = tokio::task::spawn_blocking(resolve).await else {
@@ -76,13 +77,25 @@ async fn write_backup(
         let (guard, directory) = (guard.clone(), directory.clone());
         let write = move || {
             let _guard = guard;
-            backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))
+            let end_time = backup.exclude_failed_entry()?;
+            if !backup.is_final() {
+                return Ok(None);
+            }
+            backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))?;
+            Ok(Some(end_time))
         };
         attempt_count += 1;
         let result = tokio::task::spawn_blocking(write).await;
         match result.map_err(|error| create_error(error.to_string()))? {
             Err(HistoryError::Expired(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
-            result => return result.map(Json).map_err(|error| create_error(error.to_string())),
+            Err(error) => return Err(create_error(error.to_string())),
+            Ok(Some(end_time)) => return Ok(Json(end_time)),
+            Ok(None) => {
+                let message = format!(
+                    "this replica of partition {partition} has not applied its log yet; repeat the backup"
+                );
+                return Err((StatusCode::CONFLICT, message));
+            }
         }
     }
 }
@@ -104,11 +117,6 @@ async fn capture_backup(api: &Api, partition: u16, min_index: u64) -> Result<Bac
     if index < min_index {
         let message = format!(
             "this replica of partition {partition} has committed index {index}, below min_index {min_index}"
-        );
-        return Err((StatusCode::CONFLICT, message));
-    } else if !backup.is_final() {
-        let message = format!(
-            "this replica of partition {partition} has not applied its log yet; repeat the backup"
         );
         return Err((StatusCode::CONFLICT, message));
     }

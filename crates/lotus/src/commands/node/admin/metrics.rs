@@ -57,7 +57,8 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 13] = [
         Some(status.retention.error.is_some().into())
     }),
     ("partition_trading", "Whether this replica accepts orders", |status| {
-        Some((status.phase == PartitionPhase::Trading && has_working_disks(&status.replica)).into())
+        let is_serving = status.phase == PartitionPhase::Trading && status.long_entry.is_none();
+        Some((is_serving && has_working_disks(&status.replica)).into())
     }),
     // A sample is a float, which would round the term after a forced recovery.
     ("partition_term", "The lower 32 bits of the replica's term", |status| {
@@ -343,6 +344,7 @@ mod tests {
                 phase: PartitionPhase::Trading,
                 mirror_lag_ms: None,
                 stop_cause: None,
+                long_entry: None,
                 wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,
