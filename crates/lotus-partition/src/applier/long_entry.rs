@@ -8,19 +8,20 @@ use std::time::Duration;
 
 const MIN_DURATION: Duration = Duration::from_secs(1);
 
-/// The entry that was partly applied at the last sample, and the time of its first.
+/// The entry that was partly applied at the last sample, and the times of its first and last samples.
 #[derive(Default)]
-pub(super) struct LongEntryTimer(Option<(u64, Time)>);
+pub(super) struct LongEntryTimer(Option<(u64, Time, Time)>);
 
 impl LongEntryTimer {
     fn record_sample(&mut self, paused_index: Option<u64>, now: Time) {
-        self.0 =
-            paused_index.map(|index| self.0.filter(|it| it.0 == index).unwrap_or((index, now)));
+        let previous = self.0.filter(|it| Some(it.0) == paused_index);
+        self.0 = paused_index.map(|index| (index, previous.map_or(now, |it| it.1), now));
     }
 
-    fn find_entry(&self, paused_index: Option<u64>, now: Time) -> Option<LongEntry> {
-        let (index, time) = self.0.filter(|it| Some(it.0) == paused_index)?;
-        (now - time >= MIN_DURATION).then(|| LongEntry { index, seconds: (now - time).as_secs() })
+    fn find_entry(&self, paused_index: Option<u64>) -> Option<LongEntry> {
+        let (index, first_time, last_time) = self.0.filter(|it| Some(it.0) == paused_index)?;
+        let duration = last_time - first_time;
+        (duration >= MIN_DURATION).then_some(LongEntry { index, seconds: duration.as_secs() })
     }
 }
 
@@ -40,7 +41,7 @@ impl Applier {
     }
 
     pub(crate) fn find_long_entry(&self) -> Option<LongEntry> {
-        self.long_entry.find_entry(self.find_paused_index(), self.partition.system.get_time())
+        self.long_entry.find_entry(self.find_paused_index())
     }
 }
 
@@ -54,11 +55,11 @@ mod tests {
             (LongEntryTimer::default(), |it| Time::ZERO + MIN_DURATION * it);
         timer.record_sample(Some(6), get_time(0));
         timer.record_sample(Some(7), get_time(1));
-        assert_eq!(timer.find_entry(Some(7), get_time(1)), None);
+        assert_eq!(timer.find_entry(Some(7)), None);
 
-        timer.record_sample(Some(7), get_time(2));
+        timer.record_sample(Some(7), get_time(4));
 
-        let actual = [Some(7), Some(8), None].map(|index| timer.find_entry(index, get_time(4)));
+        let actual = [Some(7), Some(8), None].map(|index| timer.find_entry(index));
         assert_eq!(actual, [Some(LongEntry { index: 7, seconds: 3 }), None, None]);
     }
 }

@@ -195,7 +195,7 @@ fn replays_a_fill_of_an_absent_session_without_a_job_after_the_ring_has_lost_it(
 
 #[test]
 fn replays_a_missed_fill_while_a_long_replay_waits_for_its_job() {
-    run_with_default_limits(|simulation, Roles { leader, .. }| {
+    run_with_default_limits(|simulation, _| {
         let members = [simulation.plan.member_count, 0];
         assert!(is_order_accepted(simulation, 0));
         // The fill reaches its socket, so only a scan of the log finds it again.
@@ -207,7 +207,9 @@ fn replays_a_missed_fill_while_a_long_replay_waits_for_its_job() {
             member.run(context);
             member.pause_until(context.now + SECOND, context);
         });
-        simulation.nodes[leader].occupy_job_queue(JobQueue::Scan, simulation.now, 3 * SECOND);
+        for node in super::scenarios::REPLICAS {
+            simulation.nodes[node].occupy_job_queue(JobQueue::Scan, simulation.now, 3 * SECOND);
+        }
         simulation.run_for(SECOND)?;
         simulation.access_member(0, |member, context| member.disconnect(context));
         simulation.run_for(SECOND)?;
