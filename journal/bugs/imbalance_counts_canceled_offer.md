@@ -19,4 +19,9 @@ Status: open
   - Valuing the offers at each indication has the cost above, and is not sufficient: an order in another instrument can use the credit between the last indication and the uncross, with this book unchanged.
     Only reserving credit at the highest possible price would be, which has no bound without a collar.
   - Extending the auction after such a cancel would give members time. But any firm could then delay an opening or a close by two minutes, at no risk, with a low limit of its own. The end of the day allows no extension.
+  - **No complete fix exists** while a limit is in effect once it is confirmed, no uncross trades above it, and an auction ends on time. Two runs are equal up to the last indication. In one of them the offer's firm
+    then lowers `max_order_notional`, or uses its credit in another instrument. The book is unchanged in both, the indication is the same, and the uncrosses must differ.
+  - That does not cover an offer that already exceeds its limit at the indication, as in the test. These were examined for that case, and not built. An index of the offers by their highest price finds the excluded ones
+    without a visit of the others, but each indication still costs one step for each of them, and up to one price search, so the refusals above return. It cannot cover credit, which a firm's orders share.
+    An exact indication only for small books would be wrong again once any member adds orders.
   - `known_issue_imbalance_counts_canceled_offer` in `crates/lotus-ledger/src/tests/auction_prices.rs` compares the last indication before the uncross, and is expected to fail.

@@ -13,5 +13,11 @@ Status: fixed for the operator's limits, and open for a member's own
   Cost: one more control record for each firm whose limit was lowered. A partition that has missed a reduction grants less, or nothing, until its peers answer.
 - **What remains:** a member's `SetLimit` goes to each partition by itself, so nothing records a value that a partition has missed. If the member raises and lowers its own limit during the outage, the returning
   partition uses its share until a peer's next request reaches it. The operator's limit still holds. Only a wait for every peer after each outage would prevent that, and one stopped partition would then stop the firm in another.
+- **No fix exists** while two documented rules hold: a `SetLimit` is in effect in a partition once that has answered it, and a partition uses its part without its peers.
+  The limit is 10 in three partitions, and partition 2 is down. In run A nothing happens. In run B the member sets 31 in the others, trades 10 there, and sets 10 again; both requests fail in partition 2.
+  Then partitions 0 and 1 are cut off, partition 2 returns, and it gets an order worth 3. Its log, the control group and its messages are the same in both runs. It must accept the order in A, and not in B.
+  - A record in the control group, as for the operator's limits, would make a member's `SetLimit` depend on that group, although its controls must work without it.
+  - Giving up the first rule would work: a raise would wait until every partition has it. One stopped partition would then keep a firm at its old limit everywhere, in each outage, to protect a reduction
+    whose failure in partition 2 the member was told. `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` requires the opposite.
 - **Test:** `withholds_credit_in_a_partition_that_has_missed_an_operators_temporary_raise` in `crates/lotus-sim/src/tests/credit/limit_changes.rs`. `known_issue_returning_partition_uses_withdrawn_credit`
   is the same case with `SetLimit`, and is expected to fail.

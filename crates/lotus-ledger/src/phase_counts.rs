@@ -11,6 +11,8 @@ pub struct PhaseCounts {
     timed_count: usize,
     probe_count: usize,
     halted_probe_count: usize,
+    /// The probes that have been resumed into another phase than continuous trading.
+    resumed_probe_count: usize,
 }
 
 impl PhaseCounts {
@@ -22,6 +24,8 @@ impl PhaseCounts {
         }
         if state.is_probe && state.phase == TradingPhase::Halted {
             add_change(&mut self.halted_probe_count);
+        } else if state.is_probe && state.phase != TradingPhase::Continuous {
+            add_change(&mut self.resumed_probe_count);
         }
         let (phase, count) = &mut self.counts[state.phase as usize];
         *phase = state.phase;
@@ -56,6 +60,7 @@ impl PhaseCounts {
     /// Returns whether no instrument has a change of phase ahead while the market stays in `target`.
     pub fn is_settled(&self, target: TradingPhase) -> bool {
         !self.has_timers()
+            && self.resumed_probe_count == 0
             && self.iterate_phases().all(|phase| phase == target || phase == TradingPhase::Halted)
     }
 

@@ -145,7 +145,12 @@ impl Ledger {
             return Ok(false);
         }
         let symbol = self.get_symbol(instrument, step.position)?;
-        if is_excluded || self.pending_skips.contains(&step.position) {
+        let is_waiting = matches!(action, Action::New { time_in_force, options, .. }
+            if options.terms.is_stop() || time_in_force.is_auction_only());
+        if is_excluded
+            || is_waiting && self.rules_version >= 5
+            || self.pending_skips.contains(&step.position)
+        {
             return Ok(is_excluded);
         }
         let (is_reached, may_cascade) = step.read_book(instrument, |book| {

@@ -321,3 +321,61 @@ fn confirms_a_requesters_connection_after_a_fence_only_with_the_outcome() {
     let expected = Attached { initial_report_number: 0, last_report_number: 1 };
     assert_eq!((replies.has_pending_outcome, replies.outcomes), (false, vec![Ok(expected)]));
 }
+
+const RESTORE: Command = Command::StartGeneration(GenerationStart {
+    fork_count: 1,
+    wall_time_us: 5000,
+    first_index: None,
+    id: GenerationId::NONE,
+});
+
+fn create_first_limit() -> Command {
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+    create_protection(10, ProtectionAction::SetLimit { risk_group, kind, value: 1 })
+}
+
+#[test]
+fn completes_and_answers_each_kind_of_job_after_a_restore() {
+    let cancel_all = OperatorAction::MassCancel { firm: None, session: None, symbol: None };
+    // The remaining orders, and the members' outcomes.
+    for (command, expected) in [
+        (create_mass_cancel(10, CancelScope::Session, None, None), (0, 1)),
+        (create_mass_cancel(10, CancelScope::Quotes, None, None), (0, 1)),
+        (create_operator_command(cancel_all), (0, 0)),
+        (create_venue_change(RestrictionOperation::Engage), (0, 0)),
+        (create_first_limit(), (40, 1)),
+    ] {
+        let replay = &mut create_market();
+        apply_commands(replay, [command.clone(), STEP]);
+        apply_commands(replay, [RESTORE]);
+        assert!(replay.ledger.has_cancel_jobs(), "{command:?}");
+
+        let reports = apply_in_slices(replay, &vec![STEP; 100]).reports;
+
+        assert!(!replay.ledger.has_cancel_jobs() && reports.iter().all(|it| it.number > 5000));
+        let outcome_count = reports.iter().filter_map(|it| it.kind.get_request_id()).count();
+        assert_eq!((replay.books.pool.get_order_count(), outcome_count), expected, "{command:?}");
+    }
+}
+
+#[test]
+fn opens_no_instrument_after_a_restore_while_an_exposure_is_incomplete() {
+    let replay = &mut create_market();
+
+    apply_commands(replay, [create_first_limit()]);
+    apply_commands(replay, [RESTORE]);
+
+    assert!(replay.ledger.has_unverified_orders());
+}
+
+#[test]
+fn accepts_a_waiting_order_whose_price_reaches_a_selected_order() {
+    let replay = &mut create_market();
+    apply_command(replay, create_mass_cancel(10, CancelScope::Session, None, None));
+    let closing_order =
+        create_new(2, (Side::Buy, 110, 1), TimeInForce::AtTheClose, OrderOptions::NONE);
+
+    for order in [create_stop(1, Side::Buy, 110), closing_order] {
+        assert!(!is_declined(replay, create_request(20, LAST, order)), "{order:?}");
+    }
+}

@@ -1,5 +1,6 @@
 //! Which instruments have an ITCH locate code.
 
+use super::venue::{create_phase_command, create_venue};
 use super::*;
 
 fn create_replay(instrument_count: usize) -> Replay {
@@ -111,4 +112,24 @@ fn omits_an_instrument_from_itch_until_its_channel_has_a_free_locate_code() {
 
     assert_eq!(same_day, [("S65534".to_owned(), 65_535)]);
     assert_eq!((next_day.len(), next_day.last()), (65_535, Some(&("S65535".to_owned(), 65_535))));
+}
+
+#[test]
+fn has_a_step_ahead_for_a_probe_that_is_resumed_in_a_closed_market() {
+    let (mut replay, symbol) = (create_venue(0), Symbol::list_probes(1)[0]);
+    let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+    let setup = [
+        Command::SetRules(5),
+        Command::List(Listing { instrument, partition_count: 1 }),
+        create_phase_command(TradingPhase::Closed),
+        Command::Market(MarketCommand::Halt(0)),
+        Command::Market(MarketCommand::Resume { instrument: 0, auction_ms: None }),
+    ];
+    apply_commands(&mut replay, setup);
+    assert!(!replay.ledger.trading_day.phase_counts.is_settled(TradingPhase::Closed));
+
+    apply_commands(&mut replay, [Command::Market(MarketCommand::Advance(0))]);
+
+    assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Continuous);
+    assert!(replay.ledger.trading_day.phase_counts.is_settled(TradingPhase::Closed));
 }

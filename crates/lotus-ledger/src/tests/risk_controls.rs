@@ -389,3 +389,20 @@ fn confirms_no_first_limit_before_the_trades_that_precede_an_upgrade_are_counted
         assert_eq!(u128::from(get_grant(&replay, 1)), 100 * share / TOTAL_CREDIT_SHARE);
     }
 }
+
+#[test]
+#[should_panic(expected = "the exposure of a firm without a credit limit is 0")]
+fn known_issue_risk_state_omits_exposure() {
+    let mut replay = create_market();
+    apply_commands(&mut replay, [Command::SetRules(RULES_VERSION)]);
+    send_action(&mut replay, 10, create_order(1, Side::Buy, 1, 30));
+
+    let request =
+        Action::Protection(ProtectionAction::RiskStatus { risk_group: RiskGroupId::NONE });
+    let Some(ReportKind::RiskState { state, .. }) = send_action(&mut replay, 10, request) else {
+        panic!("the request has no RiskState")
+    };
+
+    let actual = state.open_value.format_decimal();
+    assert_eq!(actual, "30.00", "the exposure of a firm without a credit limit is 0");
+}

@@ -19,6 +19,7 @@ mod gateway_moves;
 mod generations;
 mod handover;
 mod hung_disks;
+mod interrupted_jobs;
 mod ledger_failures;
 mod link_backlog;
 mod live_market;

@@ -37,11 +37,16 @@ fn describe_risk_state(state: lotus_types::RiskState) -> (String, Value) {
         max_open_orders,
         max_traded_notional,
     } = limits;
-    let [traded, open, granted] = [
-        traded_value.format_decimal(),
-        open_value.format_decimal(),
-        granted_value.format_decimal(),
-    ];
+    let values = [traded_value, open_value];
+    let is_counted = max_traded_notional > 0 || values != [Default::default(); 2];
+    let [traded, open] = values.map(|value| is_counted.then(|| value.format_decimal()));
+    let granted = granted_value.format_decimal();
+    let exposure = match (&traded, &open) {
+        (Some(traded), Some(open)) => {
+            format!("{traded} traded, {open} open, {granted} granted here")
+        }
+        _ => "no credit limit, so the exposure is not known".to_owned(),
+    };
     let switches = [
         (is_engaged_by_operator, "operator"),
         (is_engaged_by_firm, "firm"),
@@ -57,7 +62,7 @@ fn describe_risk_state(state: lotus_types::RiskState) -> (String, Value) {
         if risk_group.0 == 0 { "firm".to_owned() } else { format!("risk group {risk_group}") };
     (
         format!(
-            "{scope}: {traded} traded, {open} open, {granted} granted here; max_order_quantity \
+            "{scope}: {exposure}; max_order_quantity \
              {max_order_quantity}, max_order_notional {max_order_notional}, max_open_orders \
              {max_open_orders}, max_traded_notional {max_traded_notional}{switches}"
         ),
@@ -366,4 +371,21 @@ pub fn describe_failure(
         json!({ "type": kind, "order_id": order_id.to_string(), "reason": reason,
                 "text": cause.to_string() }),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn states_an_exposure_of_0_only_under_a_credit_limit() {
+        for (max_traded_notional, expected) in [(0, Value::Null), (1, "0.00".into())] {
+            let limits = lotus_types::RiskLimits { max_traded_notional, ..Default::default() };
+
+            let (_, value) =
+                describe_risk_state(lotus_types::RiskState { limits, ..Default::default() });
+
+            assert_eq!([&value["traded_value"], &value["open_value"]], [&expected; 2]);
+        }
+    }
 }

@@ -86,15 +86,17 @@ pub fn run(command: Command) -> Result<()> {
                 let risks: Vec<FirmRisk> = partitions.values().map(get_risk).collect();
                 let exposure = risks.iter().map(|risk| risk.traded_notional).sum::<u128>();
                 let FirmLimits { risk, rates } = limits.unwrap_or_default();
+                let risk = risk.resolve_limits(settings.get_risk_limits());
+                let is_counted = exposure > 0 || risk.max_traded_notional > 0;
                 rows.push(serde_json::to_value(FirmRow {
                     firm: *firm,
                     name,
                     state: format_state(*is_revoked),
                     firm_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_firm),
                     operator_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_operator),
-                    risk: risk.resolve_limits(settings.get_risk_limits()),
+                    risk,
                     rates: rates.resolve_limits(settings.get_rate_limits()),
-                    exposure: (exposure / u128::from(Price::SCALE)).to_string(),
+                    exposure: is_counted.then(|| (exposure / u128::from(Price::SCALE)).to_string()),
                 })?);
             }
             FIRM_COLUMNS
@@ -114,8 +116,8 @@ struct FirmRow<'a> {
     risk: RiskLimits,
     #[serde(flatten)]
     rates: RateLimits,
-    /// Text, because it can exceed 64 bits.
-    exposure: String,
+    /// Text, because it can exceed 64 bits. `None` for a 0 that may be that of a firm which is not tracked.
+    exposure: Option<String>,
 }
 
 /// Formats the keys of `rows` that `columns` lists, separated by spaces.
