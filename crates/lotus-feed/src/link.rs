@@ -17,7 +17,7 @@ use lotus_runtime::{
 use lotus_transport::{GroupId, Peers};
 use lotus_types::{DropCopy, NodeId, PartitionId};
 use rtrb::{Consumer, Producer, RingBuffer};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -149,6 +149,7 @@ pub struct FeedPublisher {
     partitions: Partitions,
     queues: RefCell<Queues>,
     redirection: RefCell<Arc<[SocketAddr]>>,
+    is_site_confirmed: Cell<bool>,
 }
 
 impl FeedPublisher {
@@ -200,6 +201,7 @@ impl FeedPublisher {
             partitions,
             queues,
             redirection,
+            is_site_confirmed: Cell::new(true),
         });
         let shared = publisher.clone();
         parent.start_child(&address, Restart::Permanent, move || PublisherProcess(shared.clone()));
@@ -209,6 +211,12 @@ impl FeedPublisher {
     /// Sends the subscribers to `addresses`, the feed ports of the primary site, unless it is empty.
     pub fn set_redirection(&self, addresses: Arc<[SocketAddr]>) {
         self.redirection.replace(addresses);
+    }
+
+    /// While the other site may have superseded this one, no replica counts as current, and a login
+    /// is accepted only to be redirected.
+    pub fn set_site_confirmation(&self, is_confirmed: bool) {
+        self.is_site_confirmed.set(is_confirmed);
     }
 
     /// Sends the feed thread the current logins, placement and state of the replicas.
@@ -226,7 +234,8 @@ impl FeedPublisher {
                 partition: partition.id,
                 is_current: partition.update_publication(&queues.current_interests)
                     && partition.is_current()
-                    && !partition.is_following_site(),
+                    && !partition.is_following_site()
+                    && self.is_site_confirmed.get(),
                 own_lines: senders.map(|sender| sender == Some(peers.get_local_node())),
             }
         }));
@@ -235,7 +244,9 @@ impl FeedPublisher {
         let layout = self.control.get_layout();
         let groups = layout.placement.iterate_groups();
         let leaders = groups.map(|group| Some(peers.get_leader(group)?.0)).collect();
-        let (time, logins) = (self.system.get_time(), self.logins.get_current_table());
+        let (time, redirection) = (self.system.get_time(), self.redirection.borrow().clone());
+        let may_accept_logins = self.is_site_confirmed.get() || !redirection.is_empty();
+        let logins = self.logins.get_current_table().filter(|_| may_accept_logins);
         if let Some(deadlines) = &mut queues.line_deadlines {
             // The feed thread sends the lines, and takes all reports whenever it checks them.
             let is_feed_running = queues.reports.slots() == CONTROL_CAPACITY;
@@ -247,7 +258,6 @@ impl FeedPublisher {
         }
         let is_disk_hung =
             queues.has_slow_job.load(Ordering::Relaxed) && self.partitions.poll_disk_hang();
-        let redirection = self.redirection.borrow().clone();
         let report =
             NodeReport { time, replicas, layout, leaders, logins, is_disk_hung, redirection };
         let _ = queues.reports.push(report);

@@ -175,6 +175,7 @@ impl Site {
         }
         if let Some(publisher) = &self.feed_publisher {
             publisher.set_redirection(nodes().map(|node| node.feed_address).collect());
+            publisher.set_site_confirmation(is_confirmed);
         }
     }
 }

@@ -19,6 +19,7 @@ pub(crate) struct Receivers {
     /// Each with the time at which it starts.
     soup: Vec<(u64, Driver<SoupReceiver>, StreamRecord)>,
     pub request_count: u64,
+    pub datagram_count: u64,
     /// The datagrams that have announced the end of a session.
     pub session_end_count: u64,
 }
@@ -38,6 +39,7 @@ impl Receivers {
             mold: Vec::new(),
             soup: Vec::new(),
             request_count: 0,
+            datagram_count: 0,
             session_end_count: 0,
         };
         for partition in plan.iterate_partitions() {
@@ -71,6 +73,7 @@ impl Receivers {
 
     pub fn run(&mut self, network: &mut Network, now: u64) {
         while let Some(datagram) = network.receive_datagram(self.host, now) {
+            self.datagram_count += 1;
             let packet = Packet::decode(&datagram.bytes);
             self.session_end_count +=
                 u64::from(packet.is_ok_and(|it| it.header.count == END_OF_SESSION));

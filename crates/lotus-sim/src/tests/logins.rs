@@ -95,8 +95,11 @@ impl Connection {
     }
 
     pub fn open(simulation: &mut Simulation, gateway: HostIndex) -> Self {
-        let (host, address) =
-            (simulation.plan.get_member_host(0), get_address(gateway, Service::Order));
+        Self::open_address(simulation, get_address(gateway, Service::Order))
+    }
+
+    pub fn open_address(simulation: &mut Simulation, address: std::net::SocketAddr) -> Self {
+        let host = simulation.plan.get_member_host(0);
         let endpoint = simulation.network.connect(host, address, simulation.now);
         Self { endpoint, input: Vec::new() }
     }

@@ -4,6 +4,8 @@ use super::generations::{force_every_replica, set_phase};
 use super::logins::{BASE_EPOCH, Connection};
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
 use crate::fault::{Fault, list_two_way_links};
+use crate::market_data::MarketDataPlan;
+use crate::network::{Service, get_address};
 use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
@@ -11,7 +13,7 @@ use crate::sites::{Sites, call_node};
 use lotus_access::ReferenceChange;
 use lotus_node::{Node, OperatorCommand, RecordRequest, SiteChange, SiteRole};
 use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
-use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
+use lotus_protocol::{ClientMessage, LogoutReason, PROTOCOL_VERSION, ServerMessage};
 use lotus_types::{
     BookControl, CommandIds, CommandSubject, FirmId, JournalRecord, OperatorAction,
     RestrictionScope, SessionId, SiteToken, TradingPhase,
@@ -99,6 +101,43 @@ fn trades_on_neither_site_while_the_link_is_cut_after_the_seal() {
             sites.check_copy(1)
         },
     );
+}
+
+#[test]
+fn accepts_no_feed_login_and_sends_no_line_while_a_site_waits_for_the_other() {
+    let enable_lines = |plan: &mut Plan| {
+        plan.market_data = Some(MarketDataPlan { faults: Default::default(), seed: 0 });
+    };
+    run_sites(enable_lines, |sites| {
+        let kill = create_kill(&Vec::from_iter(0..sites.sites[0].nodes.len()));
+        sites.sites[0].start_fault(&kill);
+        sites.set_link_cut(true);
+        sites.run_for(SECOND)?;
+        let count_datagrams = |site: &Simulation| site.receivers.as_ref().unwrap().datagram_count;
+        let initial_count = count_datagrams(&sites.sites[0]);
+
+        sites.sites[0].end_fault(&kill);
+        sites.run_for(5 * SECOND)?;
+
+        let site = &mut sites.sites[0];
+        assert_eq!(count_datagrams(site), initial_count);
+        let login = ClientMessage::FeedLogin {
+            protocol_version: PROTOCOL_VERSION,
+            session: SessionId(0),
+            secret: SECRET,
+        };
+        let mut connection = Connection::open_address(site, get_address(0, Service::Feed));
+        connection.send_message(site, &login);
+        let messages = connection.receive_messages(site, 100 * MILLISECOND)?;
+        assert!(
+            matches!(messages[..], [ServerMessage::Logout { reason: LogoutReason::Move, .. }]),
+            "{messages:?}"
+        );
+        sites.set_link_cut(false);
+        sites.run_for(5 * SECOND)?;
+        assert!(count_datagrams(&sites.sites[0]) > initial_count);
+        Ok(())
+    });
 }
 
 #[test]
