@@ -3,7 +3,7 @@
 use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::cursor::{Cursor, Wait};
-use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
+use super::history::{Account, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use lotus_access::IdleTimer;
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
 use lotus_itch::{ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName};
@@ -80,7 +80,7 @@ fn poll_start_sequence(cursor: &mut Cursor, day: u32, firm: FirmId) -> Option<u6
         match cursor.read_messages(u64::MAX, |_| false) {
             Wait::Nothing | Wait::Forked(_) => {}
             Wait::History if is_most_recent => {
-                cursor.request_history(Some(firm));
+                cursor.request_history(Account::Firm(firm));
                 return None;
             }
             Wait::Wakeup if is_most_recent => return None,
@@ -269,7 +269,7 @@ impl SoupConnection {
                         return Err(close_connection(socket, HISTORY_CHANGED_TEXT));
                     }
                     Wait::Wakeup => {}
-                    Wait::History => cursor.request_history(Some(self.firm)),
+                    Wait::History => cursor.request_history(Account::Firm(self.firm)),
                     Wait::Unavailable => return Err(refuse()),
                     Wait::Expired => return Err(close_connection(socket, EXPIRED_TEXT)),
                 }

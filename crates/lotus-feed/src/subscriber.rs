@@ -9,7 +9,8 @@ use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
 use super::group_cursor::find_start_numbers;
 use super::history::{
-    Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest, TradeSelection,
+    Account, Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest,
+    TradeSelection,
 };
 use super::subscription::Subscription;
 use lotus_access::{Connection, Logout, authenticate_with_table};
@@ -272,7 +273,7 @@ impl Subscriber {
             let wait = subscription.send_messages(&self.connection);
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
-                subscription.cursor.request_history(Some(self.firm));
+                subscription.cursor.request_history(Account::Firm(self.firm));
             }
         }
         self.subscriptions.retain(|_, subscription| !subscription.is_complete());

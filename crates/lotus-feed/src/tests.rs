@@ -3,6 +3,7 @@
 mod group_copies;
 
 use crate::cursor::{Cursor, Encoding, Wait};
+use crate::history::Account;
 use crate::link::{CaptureRequest, Source};
 use crate::{FeedLink, FeedOptions, FeedServer};
 use lotus_options::VenueOptions;
@@ -21,7 +22,7 @@ const RING_CAPACITY: usize = 4096;
 
 pub(crate) struct Fixture {
     harness: Harness,
-    server: Rc<FeedServer>,
+    pub server: Rc<FeedServer>,
     requests: Consumer<CaptureRequest>,
     sources: Producer<(u64, Source)>,
 }
@@ -67,7 +68,7 @@ impl Fixture {
     }
 
     /// Starts to publish the firm's copies at `next_number`, and returns a cursor at the first.
-    pub fn start_copies(&self, firm: FirmId, next_number: u64) -> Cursor {
+    fn start_copies(&self, firm: FirmId, next_number: u64) -> Cursor {
         self.publish_item(FeedItem::CopyNumbering(
             firm,
             Numbering { next_number, ..Numbering::default() },
@@ -87,7 +88,7 @@ fn create_copy(number: u64) -> DropCopy {
 fn reads_no_recomputed_message_beyond_those_that_were_published() {
     let mut fixture = Fixture::new();
     let mut cursor = fixture.start_copies(FirmId(1), 3);
-    cursor.request_history(None);
+    cursor.request_history(Account::Rerequests);
     fixture.harness.advance(Duration::from_millis(1));
     let source = Source::Copies((1..=5).rev().map(create_copy).collect());
     assert!(fixture.sources.push((fixture.requests.pop().unwrap().id, source)).is_ok());

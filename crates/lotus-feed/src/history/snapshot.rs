@@ -138,7 +138,7 @@ impl SnapshotReader {
         let ticket = server.history.request_result(
             partition,
             query,
-            Some(firm),
+            super::Account::Firm(firm),
             waker,
             server.system.get_time(),
         );

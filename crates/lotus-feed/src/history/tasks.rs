@@ -19,8 +19,14 @@ const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 /// A result is kept for this long after its last reader.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// MoldUDP64 receivers do not log in, and count as one firm.
-pub(crate) type Account = Option<FirmId>;
+/// The readers that share one limit and one turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Account {
+    Firm(FirmId),
+    /// MoldUDP64 receivers do not log in.
+    Rerequests,
+    Lines,
+}
 
 enum State {
     Queued,
@@ -285,7 +291,7 @@ mod tests {
         tasks.request_result(
             PartitionId(partition),
             query,
-            Some(FirmId(firm)),
+            Account::Firm(FirmId(firm)),
             Waker::noop(),
             Time(time),
         )

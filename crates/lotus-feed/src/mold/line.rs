@@ -6,6 +6,7 @@
 
 use super::Endpoint;
 use crate::cursor::{Cursor, Session, Wait};
+use crate::history::Account;
 use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter, encode_truncation};
 use lotus_runtime::Time;
 use lotus_types::NodeId;
@@ -128,16 +129,19 @@ impl LineSender {
             }
             self.backlog_start_time.take_if(|_| self.cursor.position >= session.live_position);
             match wait {
-                Wait::Wakeup => return self.next_heartbeat_time,
-                Wait::History
-                    if now < *self.backlog_start_time.get_or_insert(now) + MAX_BACKLOG_DURATION =>
+                _ if self
+                    .backlog_start_time
+                    .is_some_and(|time| now >= time + MAX_BACKLOG_DURATION) =>
                 {
-                    self.cursor.request_history(None)
-                }
-                // Receivers ask another replica for what this one cannot send.
-                Wait::History | Wait::Unavailable | Wait::Expired | Wait::Forked(_) => {
                     self.skip_backlog(now)
                 }
+                Wait::Wakeup => return self.next_heartbeat_time,
+                Wait::History => {
+                    self.backlog_start_time.get_or_insert(now);
+                    self.cursor.request_history(Account::Lines)
+                }
+                // Receivers ask another replica for what this one cannot send.
+                Wait::Unavailable | Wait::Expired | Wait::Forked(_) => self.skip_backlog(now),
                 Wait::Nothing if self.cursor.position >= session.positions.end => {
                     self.end_session(&session, now);
                     self.day = if session.is_truncated { 0 } else { self.day + 1 };
@@ -185,17 +189,53 @@ impl LineSender {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{cursor::Encoding, link::ReplicaReport, tests::Fixture};
+    use lotus_partition::{FeedItem, Numbering};
+    use lotus_runtime::Waker;
+
+    /// Returns a sender that awaits a task for the first of its 99 messages, which never finishes.
+    fn start_backlog(fixture: &Fixture) -> (LineSender, Endpoint) {
+        let (server, address) = (&fixture.server, SocketAddr::from(([127, 0, 0, 1], 1)));
+        let channel = &server.channels[0];
+        let numbering = Numbering { next_number: 100, ..Numbering::default() };
+        channel.apply_item(FeedItem::Numbering(numbering), &mut Vec::new());
+        let report =
+            ReplicaReport { partition: channel.id, is_current: true, own_lines: [true; 2] };
+        channel.report.set(Some((report, server.system.get_time())));
+        let socket = server.system.get_network().bind_datagram_socket(address, 0, Waker::noop());
+        let mut endpoint = Endpoint { socket, buffer: Vec::new(), waker: Waker::noop() };
+        let mut sender =
+            LineSender::new(Cursor::new(server, channel, Encoding::Native, Waker::noop()));
+        sender.destinations.push(address);
+        sender.send_packets(&mut endpoint, Time::ZERO);
+        sender.cursor.position = 1;
+        sender.send_packets(&mut endpoint, Time::ZERO);
+        assert!(sender.cursor.is_awaiting_task());
+        (sender, endpoint)
+    }
 
     #[test]
-    fn releases_the_task_of_a_backlog_that_it_skips() {
-        let fixture = crate::tests::Fixture::new();
-        let mut sender = LineSender::new(fixture.start_copies(lotus_types::FirmId(1), 3));
-        sender.cursor.request_history(None);
-        assert!(sender.cursor.is_awaiting_task());
+    fn releases_the_task_of_a_line_that_it_gives_up() {
+        let fixture = Fixture::new();
+        let (mut sender, mut endpoint) = start_backlog(&fixture);
 
-        sender.skip_backlog(Time::ZERO);
+        sender.destinations.clear();
+        sender.send_packets(&mut endpoint, Time::ZERO);
 
         assert!(!sender.cursor.is_awaiting_task());
+    }
+
+    #[test]
+    fn skips_a_backlog_whose_task_does_not_finish_in_time() {
+        let fixture = Fixture::new();
+        let (mut sender, mut endpoint) = start_backlog(&fixture);
+
+        let skip_second = (1..100).find(|&second| {
+            sender.send_packets(&mut endpoint, Time::ZERO + Duration::from_secs(second));
+            sender.cursor.position == 100
+        });
+
+        assert_eq!(skip_second, Some(MAX_BACKLOG_DURATION.as_secs()));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use super::rate_limit::RateLimit;
 use super::{Endpoint, MoldOptions};
 use crate::FeedServer;
 use crate::cursor::{Cursor, Wait};
+use crate::history::Account;
 use ipnet::IpNet;
 use lotus_itch::mold::{Header, encode_expiry, encode_truncation};
 use lotus_itch::{Content, SessionName};
@@ -42,7 +43,7 @@ impl Request {
         let end_position = position.saturating_add(header.count.into());
         let mut wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
         if wait == Wait::History && cursor.position == position && now < self.expiry_time {
-            cursor.request_history(None);
+            cursor.request_history(Account::Rerequests);
             // The task may be a finished one.
             wait = build_packet(&mut endpoint.buffer, cursor, &session, end_position);
         }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::group_cursor::{GroupCursor, find_start_numbers};
+use crate::history::Account;
 use lotus_ledger::{GroupCounts, GroupNumbering, PermissionTable};
 use lotus_protocol::ServerMessage;
 use lotus_types::{Fork, GenerationId, Permissions, RiskGroupId, RiskScope};
@@ -112,7 +113,7 @@ fn read_copies(
             }
             Wait::Forked(_) | Wait::Unavailable | Wait::Expired => return None,
             Wait::History => {
-                cursor.request_history(None);
+                cursor.request_history(Account::Rerequests);
                 fixture.harness.advance(Duration::from_millis(1));
                 let end = if cursor.position <= FORK.last_number {
                     FORK.last_number
