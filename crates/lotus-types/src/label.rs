@@ -160,7 +160,8 @@ pub struct RequestLabel {
     pub kind: RequestKind,
     /// The member's sequence number of the message.
     pub message_number: u32,
-    /// The side, unless the request names both.
+    /// The side, unless the request names both. A mass quote has a marker here; see
+    /// [`has_part_acknowledgements`](Self::has_part_acknowledgements).
     pub side: Option<Side>,
     /// The name of the request, and of the order that it creates.
     pub client_order_id: ClientOrderId,
@@ -169,6 +170,22 @@ pub struct RequestLabel {
     pub original_client_order_id: ClientOrderId,
     /// Empty if the request names none.
     pub account: Account,
+}
+
+impl RequestLabel {
+    /// The first cluster version in which every gateway acknowledges the parts of a mass quote.
+    pub const PART_ACKNOWLEDGEMENT_VERSION: u16 = 5;
+
+    /// Marks a mass quote of that version. Earlier ones can read the label too.
+    pub fn enable_part_acknowledgements(&mut self) {
+        self.side = Some(Side::Buy);
+    }
+
+    /// Returns whether every delivery of this mass quote's report has a message, so that a repetition
+    /// cannot reach the member as new.
+    pub fn has_part_acknowledgements(&self) -> bool {
+        self.side.is_some()
+    }
 }
 
 /// What a partition keeps for a live order that was entered or replaced with a label.

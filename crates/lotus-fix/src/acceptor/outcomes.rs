@@ -247,7 +247,9 @@ impl Application {
                     self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                         response.write_execution_report(writer, &kind);
                     });
-                } else if let ReportKind::MassQuoteApplied { .. } = kind {
+                } else if let ReportKind::MassQuoteApplied { .. } = kind
+                    && request.has_part_acknowledgements()
+                {
                     // The summary waits for every part, so it can follow the fills of this one.
                     self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
                         response.write_quote_status(writer, request, PENDING);

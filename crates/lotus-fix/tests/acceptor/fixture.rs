@@ -187,7 +187,11 @@ impl Gateway {
     /// Removes the submitted requests, which then count as answered.
     pub fn take_requests(&mut self) -> Vec<LabeledRequest> {
         let find_request = |effect| match effect {
-            Effect::Submit(request) | Effect::SubmitQuotes(request, _) => Some(request),
+            Effect::Submit(request) => Some(request),
+            Effect::SubmitQuotes(mut request, _) => {
+                request.label.enable_part_acknowledgements();
+                Some(request)
+            }
             _ => None,
         };
         self.context.effects.drain(..).filter_map(find_request).collect()

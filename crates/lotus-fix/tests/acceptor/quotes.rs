@@ -104,6 +104,22 @@ fn acknowledges_each_part_of_a_mass_quote_at_the_position_of_its_report() {
 }
 
 #[test]
+fn repeats_no_part_of_a_mass_quote_that_an_earlier_release_may_have_delivered_silently() {
+    let (mut gateway, symbols) = (Gateway::start_with(2), Symbol::list_probes(2));
+    gateway.send(&format_mass_quote(2, &[0, 1].map(|it| format!("55={}|132=1", symbols[it]))));
+    let Some(Effect::SubmitQuotes(request, _)) = gateway.context.effects.pop_front() else {
+        panic!("the mass quote was not submitted");
+    };
+    gateway.take_requests();
+    gateway.log_on("34=3");
+    gateway.take_messages();
+
+    deliver_outcome(&mut gateway, &request, 1);
+
+    gateway.expect_messages(&[]);
+}
+
+#[test]
 fn never_says_that_a_quote_has_not_existed() {
     let (mut gateway, order_id) = (Gateway::start(), OrderId::BID_QUOTE);
     for (number, fields) in (2..).zip([

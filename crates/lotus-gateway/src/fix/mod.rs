@@ -20,7 +20,7 @@ use lotus_fix::{
 use lotus_frames::DeclineReason;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
-use lotus_types::{PartitionId, RefuseReason, SessionId, Timestamp, prefetch};
+use lotus_types::{PartitionId, RefuseReason, RequestLabel, SessionId, Timestamp, prefetch};
 use std::time::Duration;
 
 /// Messages read in one activation, which takes about as long as a native one.
@@ -81,7 +81,11 @@ impl FixState {
         while let Some(effect) = shared.effects.pop_front() {
             match effect {
                 Effect::Submit(request) => submit_request(member, request),
-                Effect::SubmitQuotes(request, entries) => {
+                Effect::SubmitQuotes(mut request, entries) => {
+                    let version = member.gateway.peers.get_cluster_version();
+                    if version >= RequestLabel::PART_ACKNOWLEDGEMENT_VERSION {
+                        request.label.enable_part_acknowledgements();
+                    }
                     let partition =
                         request.symbol.get_partition(member.gateway.get_partition_count());
                     member.store_entries(
