@@ -18,4 +18,4 @@ Verdict: holds.
 
 - The clone has the bytes and identity of a rebooted machine, so it cannot mark the move. The first machine and node 0 are silent during the resumption, and later see two crashed processes.
 - The boot id differs after a reboot too. An equal boot id without a record would catch the script's stand-in, but no real clone. A record that expires would make a crashed process wait, and would not cover a quick return.
-- Only the operator knows, and `--disks-are-current` is required in both runs. So this is a case of [a false statement](resume_without_trusts_old_disks.md), provided that the statement clearly includes a clone.
+- Only the operator knows, and `--disks-are-current` is required in both runs. So this is a case of [a false statement](resume_without_trusts_old_disks.md). The command's text now names a clone in that statement, since a move is not obviously a restored copy.

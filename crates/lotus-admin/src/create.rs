@@ -73,7 +73,6 @@ pub(crate) fn found_cluster(
             let logs = config.nodes.iter().map(|node| get_log_path(&node.data_directory));
             transaction.track_new_paths(logs)?;
             create_stores(config)?;
-            crate::FenceTerms::create_files(config, transaction)?;
             complete_creation(config, transaction)
         },
     )

@@ -151,6 +151,10 @@ pub struct GroupStatus {
     /// `can_force_sole_voter`, `last_index` is that snapshot's.
     #[serde(default)]
     pub can_force_from_snapshot: bool,
+    /// The last entry that keeps its numbers after an override. Beyond the commit index, that is wrong
+    /// if the group has [resumed](crate::Group::resume_without) without this replica.
+    #[serde(default)]
+    pub majority_position: lotus_journal::LogPosition,
     /// Whether [`Group::resume_without`](crate::Group::resume_without) accepts `waiting_for`.
     #[serde(default)]
     pub can_resume_without: bool,

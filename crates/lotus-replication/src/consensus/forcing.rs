@@ -22,25 +22,35 @@ use crate::raft_adapter::get_raft_id;
 const SOLE_VOTER_FORK_INCREMENT: u64 = 256;
 
 /// Records which entries keep their numbers after an override although their commit is unknown.
-///
+pub fn update_majority_position(core: &mut Core) {
+    if let Some(position) = find_standby_position(core) {
+        core.raft.get_log_mut().record_majority_position(position);
+    }
+}
+
+/// Returns the majority position that an override would use, without recording it.
+pub fn compute_majority_position(core: &Core) -> LogPosition {
+    let log = core.raft.get_log();
+    let position = find_standby_position(core).filter(|it| it.term >= log.get_fence_term());
+    position.unwrap_or_default().max(log.get_majority_position())
+}
+
 /// Among three voters, a standby and its leader are a majority. Neither has voted in a later term
 /// without the standby's entries of the current one, so no leader can replace those. That says nothing
 /// about entries read from a disk, because the node may have voted with another disk meanwhile.
-pub fn update_majority_position(core: &mut Core) {
+fn find_standby_position(core: &Core) -> Option<LogPosition> {
     let (log, position) = (core.raft.get_log(), core.raft.get_durable_position());
     let configuration = log.get_configuration();
     let voters = configuration.get_voters();
     let mut other_ids = (voters - core.env.node.into()).iter().map(get_raft_id);
     let is_standby = !core.raft.has_voted() || other_ids.any(|id| id == core.raft.get_vote());
-    if is_standby
+    (is_standby
         && log.is_tail_verified
         && position.term == core.raft.get_term()
         && voters.contains(core.env.node)
         && configuration.get_members().len() <= 3
-        && configuration == log.get_committed_configuration()
-    {
-        core.raft.get_log_mut().record_majority_position(position);
-    }
+        && configuration == log.get_committed_configuration())
+    .then_some(position)
 }
 
 /// Returns the reachable nodes, without the members of `configuration` whose replica the layout has

@@ -83,6 +83,7 @@ pub fn get_status(
         can_force_sole_voter,
         can_force_from_snapshot: forcing::can_force_from_snapshot(core, transfers),
         can_resume_without: recovery.find_excusable_nodes(core).is_some(),
+        majority_position: forcing::compute_majority_position(core),
         has_moved: core.lineage.has_moved,
         catch_up_source: transfers.get_source().filter(|_| transfers.is_catching_up()),
         history: get_history_status(core, transfers),

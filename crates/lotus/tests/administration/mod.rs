@@ -459,5 +459,5 @@ fn resumes_after_a_crash_beside_a_dead_node_and_after_a_power_cut_on_request() {
     std::fs::write(&path, "{").unwrap();
     cluster.assert_failure(force, 1, "fence-terms.json");
     std::fs::write(&path, terms).unwrap();
-    cluster.run_command(&format!("{force} --unconfirmed keep"));
+    cluster.run_command(&format!("{force} --unconfirmed keep --was-resumed-without no"));
 }

@@ -295,7 +295,10 @@ fn continues_a_fix_member_from_a_lost_generation_through_two_later_ones() {
         status.iterate_groups().all(|group| group.replicas.iter().any(|it| it.can_resume_without))
     });
     let options = format!("--partition {} --accept-data-loss --unconfirmed keep", get_partition());
-    venue.run_operator_command(&format!("admin force-recovery {options}"), 0);
+    venue.run_operator_command(
+        &format!("admin force-recovery {options} --was-resumed-without no"),
+        0,
+    );
     venue.run_operator_command("admin resume-without 0 --disks-are-current", 0);
     venue.cluster.start_node(0).unwrap();
     venue.wait_until_replicated();

@@ -5,6 +5,7 @@ use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_client::SessionEvent;
 use lotus_config::Durability;
 use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
+use lotus_replication::GroupStatus;
 use lotus_types::{NodeId, PartitionId, Side, Symbol};
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -20,6 +21,13 @@ impl Venue {
             let mut probing_replicas = replicas.filter(|replica| replica.state == "probing");
             probing_replicas.all(|replica| replica.waiting_for.iter().all(is_down))
                 && status.partitions.iter().all(|partition| partition.can_force_recovery())
+        });
+    }
+
+    fn wait_until_sole_survivor(&self, node: u16) {
+        self.wait_for_status(|status| {
+            let answer = status.nodes[usize::from(node)].status.to_string();
+            !answer.contains(r#""can_force_sole_voter":false"#)
         });
     }
 
@@ -122,13 +130,15 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     assert!(text.contains("are lost permanently") && text.contains("--accept-data-loss"), "{text}");
     venue.run_operator_command("admin force-recovery --partition 3 --accept-data-loss", 2);
     venue.run_operator_command(
-        "admin force-recovery --partition 1 --accept-data-loss --unconfirmed keep",
+        "admin force-recovery --partition 1 --accept-data-loss --unconfirmed keep --was-resumed-without no",
         0,
     );
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("Partitions [0, 2] wait for nodes [0]"), "{text}");
-    let text =
-        venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
+    let text = venue.run_operator_command(
+        "admin force-recovery --accept-data-loss --unconfirmed keep --was-resumed-without no",
+        0,
+    );
     assert!(text.ends_with("Partitions [0, 2] have recovered, and are closed.\n"), "{text}");
 
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
@@ -138,8 +148,8 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     venue.verify_journals();
 }
 
-/// Kills the returned standbys of a leader that has logged order 2, and has not committed it.
-fn start_with_unconfirmed_order() -> (Venue, Vec<u16>) {
+/// Returns a leader that has logged order 2, and its standbys, whose syncs are delayed.
+fn start_with_pending_order() -> (Venue, u16, Vec<u16>) {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
     let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
     let leader = venue.wait_until_replicated().partitions[partition].leader.unwrap();
@@ -152,32 +162,44 @@ fn start_with_unconfirmed_order() -> (Venue, Vec<u16>) {
     }
     client.send(SYMBOL, create_order(2, Side::Buy, 7, "98")).unwrap();
     while !matches!(client.receive(TIMEOUT).unwrap().unwrap(), SessionEvent::Pending { .. }) {}
+    (venue, leader, standbys)
+}
+
+/// Kills the returned standbys of a leader that has logged order 2, and has not committed it.
+fn start_with_unconfirmed_order() -> (Venue, Vec<u16>) {
+    let (venue, leader, standbys) = start_with_pending_order();
     venue.cluster.kill_nodes(&standbys).unwrap();
-    venue.wait_for_status(|status| {
-        let answer = status.nodes[usize::from(leader)].status.to_string();
-        !answer.contains(r#""can_force_sole_voter":false"#)
-    });
+    venue.wait_until_sole_survivor(leader);
     (venue, standbys)
 }
 
 #[test]
-fn asks_whether_a_group_has_resumed_if_the_fence_terms_are_missing_or_a_copy() {
-    let (venue, _) = start_with_unconfirmed_order();
-    let (directory, copy) = (venue.directory.path(), tempfile::tempdir().unwrap());
-    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        if entry.path().is_file() {
-            fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
-        }
-    }
-    fs::remove_file(directory.join("fence-terms.json")).unwrap();
-    let command = "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep";
+fn asks_whether_a_group_has_resumed_before_it_keeps_the_numbers_of_a_standbys_last_entries() {
+    for (answer, expected_status) in [("no", 0), ("yes", 2)] {
+        let (venue, leader, standbys) = start_with_pending_order();
+        let wait_for_survivor = |is_met: fn(&GroupStatus) -> bool| {
+            venue.wait_for_status(|status| {
+                let node = status.nodes[usize::from(standbys[0])].parsed_status.as_ref();
+                node.into_iter().flat_map(|node| &node.partitions).any(|view| {
+                    view.partition == SYMBOL.get_partition(PARTITION_COUNT) && is_met(&view.replica)
+                })
+            })
+        };
+        wait_for_survivor(|replica| replica.last_index > replica.commit_index);
+        venue.cluster.kill_nodes(&[standbys[1]]).unwrap();
+        venue.cluster.kill_nodes(&[leader]).unwrap();
+        venue.cluster.get_admin_client(standbys[0]).inject_fault(&NodeFault::Clear).unwrap();
+        wait_for_survivor(|replica| replica.durable_index == replica.last_index);
+        venue.wait_until_sole_survivor(standbys[0]);
+        let command = "admin force-recovery --majority-lost --accept-data-loss";
 
-    for directory in [directory, copy.path()] {
-        let text = crate::common::run_lotus(command, directory, 2);
-        assert!(text.contains("is missing or a copy"), "{text}");
-    }
+        let text = venue.run_operator_command(command, 2);
 
-    venue.run_operator_command(&format!("{command} --was-resumed-without yes"), 0);
+        assert!(text.contains("may have run in another copy"), "{text}");
+        let command = format!("{command} --was-resumed-without {answer}");
+        let text = venue.run_operator_command(&command, expected_status);
+        assert_eq!(text.contains("--unconfirmed keep or"), answer == "yes", "{text}");
+    }
 }
 
 #[test]
@@ -214,7 +236,7 @@ fn continues_from_one_survivor_and_regains_three_copies() {
         let mut replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
         status.is_replicated() && replicas.all(|replica| replica.lag == Some(0))
     });
-    let command = "admin force-recovery --majority-lost";
+    let command = "admin force-recovery --majority-lost --was-resumed-without no";
     let text = venue.run_operator_command(&format!("{command} --accept-data-loss"), 1);
     assert!(text.contains("cannot reach a majority"), "{text}");
     assert!(!venue.force_replica(2, true));
@@ -267,7 +289,7 @@ fn fails_a_forced_recovery_that_leaves_the_control_group_without_a_survivor() {
     });
 
     let text = venue.run_operator_command(
-        "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep",
+        "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep --was-resumed-without no",
         1,
     );
 
@@ -310,7 +332,10 @@ fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("an operator, because nodes [0, 1, 2], a majority, may have"), "{text}");
 
-    venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
+    venue.run_operator_command(
+        "admin force-recovery --accept-data-loss --unconfirmed keep --was-resumed-without no",
+        0,
+    );
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
     venue.wait_until_replicated();
     venue.verify_journals();
@@ -480,7 +505,10 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
     let series = format!("lotus_partition_loss_proven{{partition=\"{partition}\"}}");
     assert_eq!(crate::monitoring::sum_series(&venue, &[0, 1, 2], &series), 3);
 
-    venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
+    venue.run_operator_command(
+        "admin force-recovery --accept-data-loss --unconfirmed keep --was-resumed-without no",
+        0,
+    );
     venue.wait_until_replicated();
     venue.verify_journals();
 }
@@ -522,7 +550,7 @@ fn fails_a_forced_recovery_that_leaves_a_partition_without_a_survivor() {
     // The command has no effect if its first status request times out.
     let text = lotus_testing::retry_until_ok(|| {
         let text = venue.run_operator_command(
-            "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep",
+            "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep --was-resumed-without no",
             1,
         );
         if text.contains("no selected partition") { Err(text) } else { Ok(text) }

@@ -490,7 +490,7 @@ fn replaces_the_records_of_a_node_that_returns_after_a_forced_recovery_has_disca
     };
     lotus_testing::wait_until(|| {
         let mut command = crate::common::create_command(
-            "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep",
+            "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep --was-resumed-without no",
         );
         command.arg("--dir").arg(venue.directory.path()).output().unwrap();
         fetch_control_status(2).is_some_and(|status| status.leader.is_some())

@@ -535,7 +535,10 @@ fn renumbers_the_last_entries_of_a_sole_survivor_without_which_the_group_has_res
     scenario.inject(&[Crash(0), Crash(2)]);
     scenario.0.checker.committed.truncate(entry.index as usize - 1);
 
+    assert_eq!(scenario.get_status(1).majority_position.index, entry.index);
     scenario.0.apply_input(1, |replica, _| replica.raise_fence_term(entry.term + 1)).unwrap();
+    let status = scenario.get_status(1);
+    assert_eq!(status.majority_position.index, status.commit_index);
     scenario.0.force_survivors(&[1]).unwrap();
 
     let configuration = scenario.0.get_consensus(1).unwrap().get_log().get_configuration();

@@ -61,7 +61,7 @@ pub struct ForceRecoveryArguments {
     #[arg(long = "unconfirmed", value_name = "CHOICE")]
     choice: Option<Choice>,
     /// Whether `resume-without` has named a running node since that last followed a leader; required if
-    /// DIR's fence-terms.json is missing or a copy, and a log ends with entries of unknown outcome
+    /// that decides the numbers of its last reports, and DIR's fence-terms.json does not say so
     #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new())]
     was_resumed_without: Option<bool>,
     /// How long to wait until the partitions have a leader
@@ -221,7 +221,7 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
 }
 
 /// Must precede an override of the groups `ids`. Fails if it decides the numbers of a partition's
-/// reports, and neither the files nor the operator say whether the group has resumed.
+/// reports, and neither the file nor the operator says whether the group has resumed.
 fn send_fence_terms(
     config: &ClusterConfig,
     arguments: &ForceRecoveryArguments,
@@ -229,21 +229,18 @@ fn send_fence_terms(
     ids: &[u16],
 ) -> Result<()> {
     let mut terms = FenceTerms::read(config)?;
-    let undecided_replica = list_replicas(status).into_iter().find(|(group, _, replica)| {
-        *group != CONTROL_GROUP
-            && ids.contains(&group.0)
-            && replica.last_index > replica.commit_index
-    });
-    match (arguments.was_resumed_without, undecided_replica) {
+    let mut replicas = list_replicas(status);
+    replicas.retain(|(group, ..)| *group != CONTROL_GROUP && ids.contains(&group.0));
+    match (arguments.was_resumed_without, terms.find_undecided_replica(&replicas)) {
         (Some(true), _) => {
             terms.add_resumptions(status.iterate_groups().filter(|it| ids.contains(&it.id.0)));
         }
-        (None, Some((group, node, _))) if !terms.is_complete => bail!(UsageError(format!(
-            "nothing was changed, because fence-terms.json in {} is missing or a copy. The log of \
-             partition {group} on node {node} ends with entries that the others may have replaced, if \
-             `resume-without` has named a running node since that last followed a leader. Add \
-             `--was-resumed-without no` to keep their report numbers, or `--was-resumed-without yes` \
-             to give them new ones",
+        (None, Some((group, node))) => bail!(UsageError(format!(
+            "nothing was changed. The log of partition {group} on node {node} ends with entries that \
+             the others may have replaced, if `resume-without` has named a running node since that \
+             last followed a leader. {} records no such command, but it may have run in another copy \
+             of that directory. Add `--was-resumed-without no` to keep their report numbers, or \
+             `--was-resumed-without yes` to give them new ones",
             arguments.directory.display()
         ))),
         _ => {}

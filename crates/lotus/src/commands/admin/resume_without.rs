@@ -21,7 +21,8 @@ const EVIDENCE_TIMEOUT_COUNT: u32 = 6;
 const WARNING: &str = "\
 A restarted replica cannot tell whether its disk is current, so it waits for every other replica. Nothing
 is lost by resuming if no running node's data directory was restored from a copy or a snapshot. If one
-was, orders that only it and the absent nodes had acknowledged are lost.
+was, orders that only it and the absent nodes had acknowledged are lost. The same holds for a clone of a
+machine, until the original has been erased or rebooted.
 The absent nodes can return with their disks, whether they were stopped or cut off.";
 
 /// Resume the groups that wait for stopped nodes after a restart, without closing the market
@@ -35,7 +36,8 @@ pub struct Arguments {
     /// Directory of the cluster
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
-    /// Confirm that no running node's data directory was restored from a copy or a snapshot
+    /// Confirm that no running node's data directory was restored from a copy or a snapshot, or came with a
+    /// clone of a machine that has not rebooted since
     #[arg(long)]
     disks_are_current: bool,
     /// Confirm that each machine from which a running node has moved has since been erased or rebooted
@@ -128,7 +130,7 @@ fn resume_groups(
         resumable_groups.retain(|group| group.replicas.iter().any(|it| arguments.is_resumable(it)));
         arguments.check_moves(&resumable_groups)?;
         if !resumable_groups.is_empty() {
-            FenceTerms::update_files(config, &status, &resumable_groups)?;
+            FenceTerms::update_file(config, &resumable_groups)?;
         }
         for group in resumable_groups {
             for replica in group.replicas.iter().filter(|it| arguments.is_resumable(it)) {

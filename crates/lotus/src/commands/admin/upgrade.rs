@@ -4,8 +4,8 @@ use super::nodes::{open_cluster, wait_until};
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{
-    ClusterStatus, Directory, FenceTerms, NodeAdministration, check_missing_rows,
-    find_other_directory, load_cluster_config, read_first_site_record,
+    ClusterStatus, Directory, NodeAdministration, check_missing_rows, find_other_directory,
+    load_cluster_config, read_first_site_record,
 };
 use lotus_config::ClusterConfig;
 use lotus_ledger::RULES_VERSION;
@@ -204,7 +204,6 @@ fn finalize_upgrade(
                     false => Ok(()),
                 })
                 .map_err(|error| error.context("nothing was changed"))?;
-            FenceTerms::update_files(&config, &cluster.status, &[])?;
             cluster.finalize_version(MAX_CLUSTER_VERSION)
         })?;
     } else if cluster.status.get_supported_version() > Some(MAX_CLUSTER_VERSION) {

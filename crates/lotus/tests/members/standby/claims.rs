@@ -251,8 +251,7 @@ fn names_the_promotion_that_a_site_needs_after_a_forced_recovery_has_undone_its_
     sites.wait_until_synchronized("east");
     sites.kill_site("west");
     west.start_node(2).unwrap();
-    let command =
-        "admin force-recovery --dir west --majority-lost --accept-data-loss --unconfirmed discard";
+    let command = "admin force-recovery --dir west --majority-lost --accept-data-loss --unconfirmed discard --was-resumed-without no";
     retry_until_ok(|| {
         let output = sites.0.create_command(command).output().unwrap();
         output.status.success().then_some(()).ok_or(format_output(&output))

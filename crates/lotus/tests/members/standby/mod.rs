@@ -282,7 +282,7 @@ fn forces_the_recovery_of_a_standby_site_which_then_asks_for_a_rejoin() {
     sites.wait_until_synchronized("west");
     LocalCluster::open(&sites.0.get_path("west")).unwrap().kill_nodes(&[1, 2]).unwrap();
 
-    let command = "admin force-recovery --dir west --majority-lost --accept-data-loss";
+    let command = "admin force-recovery --dir west --majority-lost --accept-data-loss --was-resumed-without no";
     retry_until_ok(|| {
         let output = sites.0.create_command(command).output().unwrap();
         output.status.success().then_some(()).ok_or(format_output(&output))

@@ -211,7 +211,10 @@ fn removes_the_possible_last_holder_of_history_only_if_the_operator_accepts_the_
         let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
         replicas.all(|it| it.node == 0 || it.can_force_recovery)
     });
-    venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
+    venue.run_operator_command(
+        "admin force-recovery --accept-data-loss --unconfirmed keep --was-resumed-without no",
+        0,
+    );
     venue.wait_for_status(|status| {
         let mut replicas = status.partitions[partition].replicas.iter().filter(|it| it.node != 0);
         status.iterate_groups().all(|group| group.leader.is_some())
