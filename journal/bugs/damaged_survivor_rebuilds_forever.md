@@ -10,3 +10,11 @@ Status: narrowed. A forced recovery from a damaged survivor never completes if i
 - **Third fix.** It was wrong that nothing ties such a snapshot to the log. The first commands after a restore or an override start a generation, and the ledger stores its fork count. A starting node reads that from a partition's snapshot which lies beyond its log and has no terms. If it equals the count of the node's term, no override followed the snapshot, and the sole voter continues from it. The control group's snapshots are not read.
 - **No safe fix exists for a snapshot of an earlier fork.** In the first run the survivor writes a snapshot at index 400, an override keeps its whole log, and damage then removes the entries from 180 on. In the second it receives the same snapshot in a catch-up, an override discards the entries after 300, which 0.3.0 did without removing the snapshot, and the same damage follows. Its snapshot, term and readable entries are equal. Continuing from the snapshot is right in the first, and revives discarded orders in the second. Such a snapshot is set aside; the next one that the node writes ends the case.
 - **Tests.** `forces_a_sole_voter_from_a_snapshot_of_which_only_the_fork_is_known`, `infers_the_term_of_a_snapshot_only_if_its_ledger_has_the_fork_count_of_the_node`, `forces_a_sole_voter_from_a_snapshot_without_terms_unless_an_override_may_have_discarded_it`, `forces_a_sole_voter_from_its_newest_snapshot_if_its_log_ends_before_the_retained_history`, `keeps_a_detached_snapshot_through_a_crash_during_the_override` and, with real files, `forces_a_sole_voter_from_its_newest_intact_snapshot_if_damage_ends_its_log_before_that`. `known_issue_damaged_survivor_rebuilds_forever` shows the rest.
+
+## Second reading
+
+Verdict: holds in part.
+
+- The first claim, that nothing ties an old snapshot to the log, was wrong, as the third fix shows.
+- For a snapshot of an earlier fork, the two runs have equal bytes, and no peer survives that could tell them apart. So the node must not continue from it by itself.
+- It does not follow that the recovery must hang. The command can refuse at once and name a restore, or let the operator choose that snapshot, as a restore would.

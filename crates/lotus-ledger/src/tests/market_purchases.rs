@@ -187,8 +187,7 @@ fn trades_with_another_risk_groups_order_that_names_its_default_self_trade_group
 }
 
 #[test]
-#[should_panic(expected = "another risk group's order cancels it")]
-fn known_issue_named_self_trade_group_spans_clients() {
+fn prevents_a_trade_between_risk_groups_that_name_one_self_trade_group() {
     let mut replay = create_market(TradingRules::default(), RiskLimits::default());
     let terms = OrderTerms { self_trade_group: 7, ..OrderTerms::NONE };
     let options = OrderOptions { terms, ..OrderOptions::NONE };
@@ -197,8 +196,11 @@ fn known_issue_named_self_trade_group_spans_clients() {
     let reports =
         send_action(&mut replay, 12, create_purchase(1, ImmediateOrCancel, CancelBoth, 7));
 
-    let has_fill = reports.iter().any(|kind| matches!(kind, ReportKind::Executed { .. }));
-    assert!(has_fill, "another risk group's order cancels it: {reports:?}");
+    let [ReportKind::Accepted { .. }, ReportKind::Canceled { reason, .. }] = reports[..] else {
+        panic!("{reports:?}");
+    };
+    assert_eq!(reason, CancelReason::SelfTrade);
+    assert!(replay.books.get_book(0).contains_order(SessionId(11), OrderId(1)));
 }
 
 #[test]
