@@ -177,7 +177,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Testing and measuring
 
 - [Whole-cluster simulation](simulation.md)
-- [Cluster seeds that fail without a diagnosis](failing-seeds.md)
+- [Cluster seeds that failed without a diagnosis](failing-seeds.md)
 - [The history checker](history-checker.md)
 - [Independent fault check](independent-fault-check.md)
 - [Planted bugs outside the shipped code](planted-bugs.md)

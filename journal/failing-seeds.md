@@ -1,9 +1,14 @@
-# Cluster seeds that fail without a diagnosis
+# Cluster seeds that failed without a diagnosis
 
-These failed at `0406d895`, among about 4,400 new seeds. Any change of timing moves such a failure to other seeds, so none has a test of its own yet.
+None is left of those that failed at `0406d895`, among about 4,400 new seeds.
 
-| Seed | Symptom | Evidence |
-|---|---|---|
-| 4449 | Two followers stay `Stalled` | They advance, but stay at the plan's `max_backlog_bytes` of 15,456, with archive batches of 483 bytes and a snapshot every 1,207. It passes with four times the backlog or the batch |
+## Seed 4449: a plan whose archive was slower than its members
 
-Each of these experiments also changes the timing, so they are evidence and not proof.
+Two followers stayed `Stalled` after all faults had ended. They advanced, but stayed at the plan's `max_backlog_bytes` of 15,456.
+
+A replica archives one batch at a time, of at most four times `archive_batch_bytes`, and a shard's replicas share one job queue. A simulated job takes as long for a few bytes as for megabytes.
+This plan had batches of at most 1,932 bytes, jobs of 2.8 ms on average, and 11 groups, all busy with 100 logins a second. So a replica could archive about 62 KB/s, and the busiest partition committed about 54 KB/s
+while it refused or voided half of its requests. The replicas did what they must on a disk that is too slow: they stayed at their limit, said so, and lost nothing.
+
+Real batches have up to 8 MiB, so the disk's bandwidth limits them and not the number of jobs. The random plans now enlarge the batch with the latency of jobs and the number of groups,
+as they already did for the chunks of a catch-up. The ratio of the backlog to the batch and every check are unchanged.
