@@ -17,12 +17,14 @@ const MAX_ITCH_DISTANCE: u64 = 1 << 22;
 /// A query returns what it has found after this many chunks, so that other jobs get their turn.
 pub(super) const MAX_STEP_CHUNK_COUNT: usize = 64;
 
-/// Converts the damage of a chunk into `None`, because the log can answer instead.
+/// Converts the damage of a chunk, or a failed read of it, into `None`, because the log can answer instead.
 pub(super) fn ignore_damage<T>(
     result: lotus_journal::Result<T>,
 ) -> Result<Option<T>, HistoryError> {
     match result {
-        Err(error) if error.is_damage() => Ok(None),
+        Err(error) if error.is_damage() || matches!(error, lotus_journal::Error::Io { .. }) => {
+            Ok(None)
+        }
         result => Ok(Some(result?)),
     }
 }

@@ -67,7 +67,7 @@ impl<'a> Chunk<'a> {
             Source::File(archive, chunk) => ChunkFile::open(archive, chunk)
                 .and_then(|file| read(&mut ChunkReader(Contents::File(Box::new(file), None))))
                 .inspect_err(|error| {
-                    if error.is_damage() && !chunk.is_damaged.swap(true, Ordering::Relaxed) {
+                    if !chunk.is_damaged.swap(true, Ordering::Relaxed) {
                         tracing::warn!(%error, "recomputing recorded output from the log");
                     }
                 }),

@@ -80,6 +80,19 @@ fn answers_from_the_chunks_without_reading_the_log() {
 }
 
 #[test]
+fn answers_from_the_log_after_an_io_error_in_a_chunk() {
+    let (log, mut chunks) = (create_log(), Vec::new());
+    let history = record_history(&log, &mut chunks);
+    let expected = history.find_feed_messages(7..507).unwrap();
+    log.disk.remove_file(&get_path(&chunks[0])).unwrap();
+    log.disk.create_directory(&get_path(&chunks[0])).unwrap();
+
+    let actual = history.find_feed_messages(7..507).unwrap();
+
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn ends_a_page_inside_the_chunk_of_one_large_command() {
     let mut log = TestLog::new();
     log.append_sweep(400);
