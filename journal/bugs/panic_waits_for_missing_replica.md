@@ -16,6 +16,8 @@ Status: open
 - **Second reading.** Verdict: refuted as a proof that no fix exists. The two runs show only that a majority is unsafe while replicas publish at once, and the protocol above is a fix with a cost. An operator's statement that C is stopped and ran the same binary would be a cheaper one. Healing already skips without C's vote, so the second run applies to it too if C stays cut off for that long.
 - **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
+- **An operator can end the wait.** `lotus admin skip-without` states that the absent nodes run the same release, which is the fact that tells the two runs apart. The leader counts that as their vote on the command that it waits to skip,
+  only while it suspects them, and discards it like any vote when their link changes. The test is `skips_a_command_without_a_stopped_node_on_the_statement_of_an_operator` in the `members` suite.
 - **Fixed: the tools meanwhile.** `backup`, `journal verify` and `journal export` failed, because no replay can pass that command until its skip is decided. They now end before it.
   - A backup takes that partition from a replica that awaits the skip, up to the previous entry, and states that entry's time as the end of what it holds. A copy with the command was rejected: the cluster may skip it, and a restore with a repaired release would then give other reports the same numbers.
   - `verify` and `export` warn. They still fail if a replica has a later snapshot, because a replica has then applied the command.

@@ -51,6 +51,12 @@ impl AdminClient {
         self.post_json(&format!("/partitions/{id}/resume-without"), &nodes)
     }
 
+    /// Votes for the absent `nodes` to skip the command on which the node's replica has failed. Returns
+    /// whether that replica leads, and so counts the votes.
+    pub fn skip_without(&self, id: PartitionId, nodes: &[u16]) -> Result<bool> {
+        self.post_json(&format!("/partitions/{id}/skip-without"), &nodes)
+    }
+
     /// Tells the node's replica that the machine which it has left is erased or has rebooted.
     pub fn declare_old_machine_erased(&self, id: PartitionId) -> Result<()> {
         self.post_json(&format!("/partitions/{id}/old-machine-erased"), &())

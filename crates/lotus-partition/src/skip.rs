@@ -2,7 +2,7 @@
 //!
 //! A replica that has failed twice on a command stops applying there, keeps replicating, and votes.
 //! The leader commits a skip record only with the vote of every voter, because a voter that is
-//! missing may have applied the command and published its output.
+//! missing may have applied the command and published its output. An operator can vote in its stead.
 
 use super::Partition;
 use crate::history::get_skipped_position;

@@ -226,7 +226,9 @@ impl PartitionSummary {
         } else if !unreachable.is_empty()
             && !list_replicas(&format_variant(PartitionPhase::AwaitingSkip)).is_empty()
         {
-            format!("nodes {unreachable:?}, without which a command that panics cannot be skipped")
+            format!(
+                "nodes {unreachable:?}, without which only `lotus admin skip-without` skips a command that panics"
+            )
         } else {
             "a recovery, a rebuild or an election".to_owned()
         }
@@ -530,7 +532,10 @@ mod tests {
 
         let text = partition.describe_wait();
 
-        assert_eq!(text, "nodes [1], without which a command that panics cannot be skipped");
+        assert_eq!(
+            text,
+            "nodes [1], without which only `lotus admin skip-without` skips a command that panics"
+        );
     }
 
     #[test]

@@ -213,6 +213,21 @@ impl Applier {
         self.skip_votes.handle_vote(voter, position, &self.partition);
     }
 
+    /// Records an operator's statement that the absent `nodes` fail on the command that this replica
+    /// waits to skip. Returns false unless it waits, and leads.
+    pub fn add_operator_skip_votes(&mut self, nodes: &[NodeId]) -> bool {
+        let Partition { group, peers, .. } = &*self.partition;
+        let (Phase::AwaitingSkip(wait), Some(_)) = (&self.phase, group.get_serving_term()) else {
+            return false;
+        };
+        for node in group.get_voters().into_iter().filter(|node| nodes.contains(node)) {
+            if node != peers.get_local_node() && peers.is_suspected(node) {
+                self.skip_votes.handle_vote(node, wait.position, &self.partition);
+            }
+        }
+        true
+    }
+
     /// Handles a leader's query for reports, or a replica's answer.
     pub fn handle_peer_replay(&mut self, node: NodeId, message: lotus_frames::PeerReplay) {
         let ledger =

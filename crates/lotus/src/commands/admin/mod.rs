@@ -13,6 +13,7 @@ mod resume_without;
 mod rotation;
 mod schedule;
 mod settings;
+mod skip_without;
 mod stalled_replicas;
 mod target;
 mod trade_file;
@@ -55,6 +56,7 @@ enum Command {
     #[command(subcommand)]
     Upgrade(upgrade::Command),
     ResumeWithout(resume_without::Arguments),
+    SkipWithout(skip_without::Arguments),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
 
@@ -78,6 +80,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::RotateSecrets(arguments) => rotation::run(&arguments),
         Command::Upgrade(command) => upgrade::run(command),
         Command::ResumeWithout(arguments) => resume_without::run(&arguments),
+        Command::SkipWithout(arguments) => skip_without::run(&arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }
 }

@@ -9,11 +9,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-#[test]
-fn backs_up_verifies_and_exports_a_partition_that_awaits_a_skip_record() {
+/// Makes one trade, stops node 2, and sequences a command that panics.
+fn start_venue_awaiting_skip() -> Venue {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
-    let output_directory = tempfile::tempdir().unwrap();
-    let backup = output_directory.path().join("backup");
     venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
     venue.run_command(&format!("order new buy AAPL 3 99 --session 1 {RETRIES}"), 0);
     venue.cluster.stop_nodes(&[2]).unwrap();
@@ -27,6 +25,28 @@ fn backs_up_verifies_and_exports_a_partition_that_awaits_a_skip_record() {
         }
         is_waiting
     });
+    venue
+}
+
+#[test]
+fn skips_a_command_without_a_stopped_node_on_the_statement_of_an_operator() {
+    let venue = start_venue_awaiting_skip();
+    let text = venue.run_operator_command("admin skip-without 2", 2);
+    assert!(text.contains("nothing was changed") && text.contains("awaiting_skip"), "{text}");
+
+    venue.run_operator_command("admin skip-without 2 --run-same-release", 0);
+
+    venue.wait_for_status(|status| status.partitions.iter().all(|partition| partition.is_trading));
+    venue.cluster.start_node(2).unwrap();
+    venue.wait_until_replicated();
+    venue.cluster.stop().unwrap();
+    assert!(!venue.run_operator_command("journal verify", 0).contains("awaits its skip record"));
+}
+
+#[test]
+fn backs_up_verifies_and_exports_a_partition_that_awaits_a_skip_record() {
+    let (venue, output_directory) = (start_venue_awaiting_skip(), tempfile::tempdir().unwrap());
+    let backup = output_directory.path().join("backup");
 
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     venue.cluster.stop().unwrap();

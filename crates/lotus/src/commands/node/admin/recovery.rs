@@ -1,4 +1,4 @@
-//! The calls of `lotus admin force-recovery` and `resume-without`. The partition number 65535 names the control group.
+//! The calls of `lotus admin force-recovery`, `resume-without` and `skip-without`. The partition number 65535 names the control group.
 
 use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
@@ -16,6 +16,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/recoveries", post(merge_recoveries))
         .route("/partitions/{partition}/force-recovery", post(force_recovery))
         .route("/partitions/{partition}/resume-without", post(resume_without))
+        .route("/partitions/{partition}/skip-without", post(skip_without))
         .route("/partitions/{partition}/old-machine-erased", post(declare_old_machine_erased))
         .route("/partitions/{partition}/fence-term", post(raise_fence_term))
         .route(
@@ -65,6 +66,20 @@ async fn resume_without(
 ) -> Answer<bool> {
     let resume = move |node: &Node| node.resume_without(GroupId(partition), &nodes);
     api.execute_on_partition(PartitionId(partition), resume).await.map(Json)
+}
+
+async fn skip_without(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+    Json(nodes): Json<Vec<NodeId>>,
+) -> Answer<bool> {
+    let id = PartitionId(partition);
+    tracing::warn!(partition, ?nodes, "an operator voted to skip a command for absent nodes");
+    let vote = move |node: &Node| {
+        let partition = node.find_partition(id)?;
+        partition.applier.call(|applier, _| applier.add_operator_skip_votes(&nodes)).ok()
+    };
+    Ok(Json(api.execute_on_partition(id, vote).await? == Some(true)))
 }
 
 async fn declare_old_machine_erased(
