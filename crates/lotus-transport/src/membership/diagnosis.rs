@@ -7,11 +7,13 @@
 //! fault starts at once, at the traffic of before.
 //!
 //! Heavy traffic leaves a doubt, and so does a congestion that lasts at one node alone. The node then
-//! gives up only its leaderships, which is cheap. Its sessions follow if that does not help.
+//! gives up only its leaderships, which is cheap. Its sessions follow if that does not help,
+//! unless the impairment has come with the work of another degraded node: then the work is its cause.
 
 use super::traffic::TrafficHistory;
 use crate::DetectorOptions;
 use lotus_runtime::Time;
+use std::mem::replace;
 use std::time::Duration;
 
 /// A fault counts for this many ticks after its last symptom.
@@ -41,6 +43,7 @@ pub(super) struct Symptoms {
     pub is_impaired: bool,
     pub has_only_slow_neighbors: bool,
     pub has_marginal_neighbor: bool,
+    pub degraded_peer_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +70,9 @@ pub(super) struct Diagnoser {
     /// The ticks of `isolated_count` since a fault became probable.
     probation_count: u32,
     congestion_end_time: Time,
+    degraded_peer_count: usize,
+    /// Until then, additional traffic may be the work that a degraded peer has given up.
+    transfer_end_time: Time,
 }
 
 impl Diagnoser {
@@ -82,6 +88,8 @@ impl Diagnoser {
             shared_count: 0,
             hold_count: 0,
             congestion_end_time: Time::ZERO,
+            degraded_peer_count: 0,
+            transfer_end_time: Time::ZERO,
         }
     }
 
@@ -101,6 +109,13 @@ impl Diagnoser {
         self.shared_count = count_tick(self.shared_count, is_impaired && !is_isolated);
         self.isolated_count = count_tick(self.isolated_count, is_isolated);
         self.probation_count = count_tick(self.probation_count, is_isolated);
+
+        let previous_count = replace(&mut self.degraded_peer_count, symptoms.degraded_peer_count);
+        if self.degraded_peer_count > previous_count
+            || (now < self.transfer_end_time && self.diagnosis != Diagnosis::Healthy)
+        {
+            self.transfer_end_time = now + DRAIN_TIME;
+        }
 
         // The gateways' credits keep the queues of a lasting overload too short to impair the links.
         // Traffic that rises after a fault does not explain it.
@@ -122,28 +137,29 @@ impl Diagnoser {
             } else {
                 self.hold_count.saturating_sub(1)
             };
-            self.diagnosis = self.diagnose_fault();
+            self.diagnosis = self.diagnose_fault(now);
         }
         self.diagnosis
     }
 
-    fn diagnose_fault(&mut self) -> Diagnosis {
+    fn diagnose_fault(&mut self, now: Time) -> Diagnosis {
         match self.diagnosis {
             _ if self.hold_count == 0 => Diagnosis::Healthy,
             Diagnosis::Healthy | Diagnosis::Congestion if self.traffic.is_heavy() => {
                 self.probation_count = 0;
                 Diagnosis::ProbableFault
             }
-            Diagnosis::ProbableFault if !self.has_failed_probation() => Diagnosis::ProbableFault,
+            Diagnosis::ProbableFault if !self.has_failed_probation(now) => Diagnosis::ProbableFault,
             _ => Diagnosis::ConfirmedFault,
         }
     }
 
-    /// Returns whether the links have stayed impaired after the hand-over.
-    fn has_failed_probation(&self) -> bool {
+    /// Returns whether the links have stayed impaired after the hand-over, and not by a peer's work.
+    fn has_failed_probation(&self, now: Time) -> bool {
         let DetectorOptions { heartbeat_interval, order_deadline, .. } = self.options;
         let tick_count = self.probation_count.saturating_sub(PROBATION_TICK_COUNT);
         heartbeat_interval * tick_count > order_deadline * PROBATION_DEADLINE_COUNT
+            && !(now < self.transfer_end_time && self.traffic.has_risen(Duration::MAX))
     }
 
     fn is_explained_by_load(&self, has_marginal_neighbor: bool) -> bool {
@@ -161,6 +177,7 @@ impl Diagnoser {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::ops::Range;
 
     /// A tick's round trip in microseconds, whether the links count as impaired, and its bytes.
     type Tick = (Option<u64>, bool, u64);
@@ -169,10 +186,15 @@ mod tests {
 
     /// Returns the diagnosis after a second of heavy, prompt traffic and then `ticks`.
     fn diagnose_ticks(ticks: &[Tick]) -> Diagnosis {
+        diagnose_beside_degraded_peer(ticks, 0..0)
+    }
+
+    /// One peer is degraded at the ticks in `peer_ticks`, of which the first 70 precede `ticks`.
+    fn diagnose_beside_degraded_peer(ticks: &[Tick], peer_ticks: Range<usize>) -> Diagnosis {
         let options = DetectorOptions::default();
         let (mut diagnoser, mut now, mut total) = (Diagnoser::new(options), Time::ZERO, 0);
-        for &(round_trip_us, is_impaired, length) in
-            [(Some(100), false, HEAVY_LENGTH); 70].iter().chain(ticks)
+        for (index, &(round_trip_us, is_impaired, length)) in
+            [(Some(100), false, HEAVY_LENGTH); 70].iter().chain(ticks).enumerate()
         {
             (now, total) = (now + options.heartbeat_interval, total + length);
             let symptoms = Symptoms {
@@ -182,6 +204,7 @@ mod tests {
                 is_impaired,
                 has_only_slow_neighbors: false,
                 has_marginal_neighbor: false,
+                degraded_peer_count: usize::from(peer_ticks.contains(&index)),
             };
             diagnoser.handle_tick(now, &symptoms);
         }
@@ -206,6 +229,35 @@ mod tests {
 
         assert_eq!(diagnose_ticks(&slow_ticks), Diagnosis::ConfirmedFault);
         assert_eq!(diagnose_ticks(&slow_ticks.repeat(10)), Diagnosis::ConfirmedFault);
+    }
+
+    #[test]
+    fn keeps_its_sessions_if_the_work_of_a_degraded_peer_has_saturated_it() {
+        let slow_ticks = [(Some(8000), true, 3 * HEAVY_LENGTH); 1000];
+
+        assert_eq!(diagnose_beside_degraded_peer(&slow_ticks, 60..70), Diagnosis::ProbableFault);
+    }
+
+    #[test]
+    fn confirms_a_fault_beside_a_degraded_peer_if_its_work_cannot_be_the_cause() {
+        let equal_ticks = [(Some(8000), true, HEAVY_LENGTH); 50];
+        let later_ticks = [
+            &[(Some(100), false, HEAVY_LENGTH); 200][..],
+            &[(Some(8000), true, 3 * HEAVY_LENGTH); 50],
+        ];
+
+        for ticks in [&equal_ticks[..], &later_ticks.concat()] {
+            assert_eq!(diagnose_beside_degraded_peer(ticks, 60..1000), Diagnosis::ConfirmedFault);
+        }
+    }
+
+    /// The ticks are those of a gateway whose link one member saturates.
+    #[test]
+    #[should_panic(expected = "the sessions move")]
+    fn known_issue_uneven_overload_moves_sessions_once() {
+        let diagnosis = diagnose_ticks(&[(Some(8000), true, 3 * HEAVY_LENGTH); 100]);
+
+        assert_ne!(diagnosis, Diagnosis::ConfirmedFault, "the sessions move");
     }
 
     #[test]

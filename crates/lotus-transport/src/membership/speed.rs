@@ -108,6 +108,10 @@ impl SpeedEstimator {
             has_marginal_neighbor: peers
                 .iterate_neighbor_speeds()
                 .any(|it| it == LinkSpeed::Marginal),
+            degraded_peer_count: peers
+                .iterate_remote_nodes()
+                .filter(|&node| peers.get_link_speed(node) == LinkSpeed::Degraded)
+                .count(),
         };
         let diagnosis = self.diagnoser.handle_tick(peers.get_time(), &symptoms);
         peers.set_diagnosis(diagnosis);
