@@ -100,3 +100,35 @@ impl Book {
         self.push_event(FeedBody::Uncrossed { price, quantity: total_quantity });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{NewOrder, Symbol, TimeInForce};
+
+    #[test]
+    fn trades_the_whole_icebergs_after_the_fill_limit_of_an_uncross() {
+        let mut book = Book::new(Symbol(*b"A\0\0\0\0\0\0\0"));
+        book.phase = TradingPhase::ReopeningAuction;
+        let order = NewOrder::create_crossing(100, 2500, TimeInForce::Day);
+        for (id, side) in [(1, Side::Buy), (2, Side::Sell)] {
+            book.enter_order(1, id, side, NewOrder { display_quantity: 1, ..order });
+        }
+
+        book.change_phase(TradingPhase::Continuous);
+
+        let actual = Vec::from_iter(book.events.iter().rev().take(6).rev().map(|it| it.feed_body));
+        assert!(
+            matches!(
+                actual[..4],
+                [
+                    FeedBody::Replaced { quantity: 500, .. },
+                    FeedBody::Replaced { quantity: 500, .. },
+                    FeedBody::AuctionExecuted { quantity: 500, .. },
+                    FeedBody::AuctionExecuted { quantity: 500, .. },
+                ]
+            ),
+            "{actual:?}"
+        );
+    }
+}
