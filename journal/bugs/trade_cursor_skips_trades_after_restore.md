@@ -6,6 +6,6 @@
 - **Fix:** a generation that starts under rules version 5 stores the partition's report count, and its cursors count from its number, like those of every other stream.
   A cursor between the end of a generation and the number of the next gets `HistoryLost`.
 
-  A generation id appended to the request would protect only programs that send it. The cursors of the first generation, and of those that started under earlier rules, keep their values, so saved cursors
+  A generation id appended to the request would protect only programs that send it. The cursors of the first generation keep their values, so its saved cursors
   and nodes of 0.4.0 are unaffected. A restore before the upgrade is finalized therefore still reuses cursors. The restore of a backup from before that had [a fix of its own](trade_cursor_survives_restore_of_earlier_version.md). Like other numbers, cursors can [recur if the clocks go back](generation_after_clock_goes_back.md).
 - **Test:** `refuses_the_trade_cursor_of_a_lost_history_and_continues_a_surviving_one` in `crates/lotus/tests/members/generations.rs`, and the unit test of `TradeCursors`.

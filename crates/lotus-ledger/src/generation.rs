@@ -128,7 +128,7 @@ struct Generation {
     last_copy_numbers: BTreeMap<FirmId, u64>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     id: GenerationId,
-    /// The number of the partition's earlier reports, if it has not traded under a rules version before 5.
+    /// The number of the partition's earlier reports, from rules version 5 on.
     #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
     report_count: Option<u64>,
@@ -167,7 +167,7 @@ impl Generations {
         GenerationList(self.generations.iter().map(|it| (it.number, it.id)).collect())
     }
 
-    /// Iterates over the generations from rules version 5 on: the number of each, and the count of the
+    /// From rules version 5 on, iterates over the generations: the number of each, and the count of the
     /// partition's reports before it.
     pub fn iterate_report_counts(&self) -> impl Iterator<Item = (u64, u64)> {
         self.generations.iter().filter_map(|it| Some((it.number, it.report_count?)))
@@ -218,19 +218,20 @@ impl Ledger {
         }
     }
 
-    /// Must accompany the start of rules version 5. A generation that continues an earlier history
-    /// starts under that history's rules, but its lost part may have had the new ones. While the market
-    /// is held, a later trade cursor is at no trade that its holder could not read again.
-    pub(crate) fn record_generation_report_count(&mut self) {
-        if let Some(generation) = self.generations.generations.last_mut()
-            && self.generations.is_market_held
-        {
-            let mut count = self.sessions.get_report_count();
-            self.sessions.scan_records(0, usize::MAX, |record| {
-                lotus_types::charge_reductions(1);
-                count -= self.sessions.count_generation_reports(record.session);
-            });
-            generation.report_count = Some(count);
+    /// Must accompany the start of rules version 5. The trade cursors that an earlier generation has
+    /// issued cannot be told from those of its lost history, so all of them become invalid.
+    pub(crate) fn record_generation_report_counts(&mut self) {
+        let mut numbers = Vec::new();
+        if !self.generations.generations.is_empty() {
+            self.sessions.scan_records(0, usize::MAX, |it| numbers.push(it.last_report_number));
+        }
+        let mut count = self.sessions.get_report_count();
+        for generation in self.generations.generations.iter_mut().rev() {
+            lotus_types::charge_reductions(numbers.len() / 8);
+            let counts = numbers.iter().map(|number| number.saturating_sub(generation.number));
+            count = count.saturating_sub(counts.sum());
+            generation.report_count.get_or_insert(count);
+            numbers = generation.last_report_numbers.values().copied().collect();
         }
     }
 

@@ -40,7 +40,7 @@ impl Ledger {
         }
         if version >= 5 {
             self.start_upgrade_day(step.timestamp);
-            self.record_generation_report_count();
+            self.record_generation_report_counts();
         }
         if !self.has_group_numbers() && version >= crate::group_counts::GROUP_NUMBERS_VERSION {
             self.start_group_numbers();
