@@ -90,6 +90,7 @@ pub use standby::{
     check_other_site_version, find_other_directory, list_peer_nodes, promote_site,
     read_first_site_record, release_other_site_reserves, remove_standby_site, replay_losses,
     resume_site, switch_over, wait_for_shared_secret, wait_for_standby_copy,
+    wait_for_standby_version,
 };
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, RelayedLink,

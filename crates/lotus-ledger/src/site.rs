@@ -76,6 +76,14 @@ impl SiteCommand {
         entry
     }
 
+    /// Returns whether `data` is the [entry](Self::create_entry) of a [`Seal`](Self::Seal).
+    pub fn is_seal_entry(data: &[u8]) -> bool {
+        matches!(
+            postcard::from_bytes(data),
+            Ok((EntryHeader::Untimed, Command::Site(command))) if matches!(*command, Self::Seal { .. })
+        )
+    }
+
     /// Appends the entry that copies `data`, the entry at `position` of the other site.
     pub fn append_copy(
         output: &mut Vec<u8>,

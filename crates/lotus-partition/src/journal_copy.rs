@@ -6,8 +6,8 @@ use crate::Partition;
 use crate::history::{HistoryError, LogView, apply_log, is_amendment, load_snapshot};
 use crate::status::PartitionPhase;
 use lotus_journal::Coverage;
-use lotus_ledger::EntryHeader;
 use lotus_ledger::encoding::decode_sequence;
+use lotus_ledger::{EntryHeader, SiteCommand};
 use lotus_types::{PartitionId, Timestamp};
 use std::fmt;
 use std::ops::ControlFlow;
@@ -68,7 +68,9 @@ pub struct Backup {
     name: CopyName,
     log: LogView,
     commit_index: u64,
+    /// The replica's phase, which reflects the entries up to `applied_index`.
     phase: PartitionPhase,
+    applied_index: u64,
     /// The entry with a command that awaits its skip record. The copy ends before it.
     failed_index: Option<u64>,
     hash_seed: u64,
@@ -92,6 +94,8 @@ impl Backup {
                     true => PartitionPhase::Mirroring,
                     false => partition.get_phase(),
                 },
+                applied_index: (partition.access_ledger(|ledger| ledger.applied_index))
+                    .unwrap_or(commit_index),
                 failed_index: partition.last_failure.get().map(|position| position.index),
                 hash_seed: partition.hash_seed,
                 base_path: None,
@@ -110,6 +114,17 @@ impl Backup {
     /// not be written.
     pub fn is_final(&self) -> bool {
         matches!(self.phase, PartitionPhase::Standby | PartitionPhase::Trading)
+    }
+
+    /// Makes the complete capture not final if an unapplied entry seals the partition, which would
+    /// never trade after a restore. It blocks.
+    pub fn detect_seal(&mut self) -> Result<(), HistoryError> {
+        self.log.visit_entries(self.applied_index + 1, |entry| {
+            if SiteCommand::is_seal_entry(&entry.data) {
+                self.phase = PartitionPhase::Mirroring;
+            }
+            Ok(ControlFlow::Continue(()))
+        })
     }
 
     /// If the replica awaits a skip record, ends the complete capture before that command's entry, which
@@ -226,22 +241,46 @@ mod tests {
     use lotus_types::Side;
     use std::sync::Arc;
 
-    fn write_backup(
-        replica: &TestLog,
-        pause: impl FnMut(),
-    ) -> Result<lotus_journal::Archive, HistoryError> {
+    fn capture_backup(replica: &TestLog) -> Backup {
         let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
         let view = replica.get_history().log;
         let commit_index = view.get_last_index();
-        let backup = Backup {
+        Backup {
             name,
             log: view,
             commit_index,
             phase: PartitionPhase::Standby,
+            applied_index: commit_index,
             failed_index: None,
             hash_seed: 1,
             base_path: None,
-        };
+        }
+    }
+
+    #[test]
+    fn is_not_final_with_a_seal_that_the_replica_has_yet_to_apply() {
+        let mut log = TestLog::new();
+        let applied_index = log.get_history().get_last_index();
+        log.append_actions(1, [create_order(1, Side::Sell, 1)]);
+        for expected in [true, false] {
+            let mut backup = Backup { applied_index, ..capture_backup(&log) };
+
+            backup.detect_seal().unwrap();
+
+            assert_eq!(backup.is_final(), expected);
+            let data = SiteCommand::Seal { epoch: 2, successor: None }.create_entry().into();
+            let lotus_journal::LogPosition { term, index } = log.archive.get_last_position();
+            let entry = lotus_journal::Entry { term, index: index + 1, data, ..Default::default() };
+            log.archive.append(&[entry]).unwrap();
+        }
+    }
+
+    fn write_backup(
+        replica: &TestLog,
+        pause: impl FnMut(),
+    ) -> Result<lotus_journal::Archive, HistoryError> {
+        let backup = capture_backup(replica);
+        let name = backup.name;
         backup.write("/backup".as_ref(), pause)?;
         let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
         let path = Path::new("/backup").join(name.to_string());

@@ -68,6 +68,26 @@ pub fn check_other_site_ledgers(config: &ClusterConfig) -> Result<()> {
     other.check_leaders()
 }
 
+/// Waits until the venue's standby site, if it has one, has the cluster version `version` too.
+pub fn wait_for_standby_version(
+    config: &ClusterConfig,
+    version: u16,
+    timeout: Duration,
+) -> Result<()> {
+    retry_until(Instant::now() + timeout, || {
+        let site = SiteView::fetch(config)?;
+        if site.get_record().is_ok() && !site.has_superseded_peer() {
+            let actual = site.fetch_other_site(config)?.cluster_version;
+            ensure!(actual >= version, "it has not copied the new rules");
+        }
+        Ok(())
+    })
+    .context(
+        "this site is finalized, but the standby site is not confirmed to be; it follows by itself, \
+         so do not install the previous release there",
+    )
+}
+
 /// Fails if the venue's other site runs, and would prove its promotion with this site's old secret.
 pub fn wait_for_shared_secret(config: &ClusterConfig, timeout: Duration) -> Result<()> {
     retry_until(Instant::now() + timeout, || {

@@ -4,7 +4,7 @@ use super::list_peer_nodes;
 use crate::{AdminClient, map_concurrently};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
-use lotus_ledger::SiteId;
+use lotus_ledger::{SiteCommand, SiteId};
 use lotus_node::{PeerNode, SiteChange, SiteRecord, SiteRole, SiteStatus};
 use lotus_partition::MirrorStatus;
 use lotus_types::PartitionId;
@@ -66,8 +66,8 @@ pub struct SiteView {
     pub(super) has_stopped_replica: bool,
     /// Whether a node that has answered [does](SiteStatus::signs_with_old_secret).
     pub signs_with_old_secret: bool,
-    /// Whether a node that has answered [does](SiteStatus::logs_refusals).
-    logs_refusals: bool,
+    /// The highest [`SiteStatus::cluster_version`].
+    pub(super) cluster_version: u16,
     partition_count: u16,
     trading_count: usize,
     has_reference_data: bool,
@@ -155,7 +155,7 @@ impl SiteView {
             waiting_addresses: answers.iter().filter(|it| it.1.is_waiting).map(|it| it.0).collect(),
             has_stopped_replica: statuses.clone().any(|status| status.has_stopped_replica),
             signs_with_old_secret: statuses.clone().any(|status| status.signs_with_old_secret),
-            logs_refusals: statuses.clone().any(|status| status.logs_refusals),
+            cluster_version: statuses.clone().map(|it| it.cluster_version).max().unwrap_or(0),
             partition_count: config.partition_count,
             trading_count: statuses.clone().map(|status| status.trading_count).sum(),
             has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),
@@ -230,7 +230,8 @@ impl SiteView {
 
     /// Fails if a partition's leader cannot know whether an earlier one has stopped following.
     pub(super) fn check_forgotten_errors(&self) -> Result<()> {
-        for (id, status) in self.partitions.iter().filter(|_| !self.logs_refusals) {
+        let logs_refusals = self.cluster_version >= SiteCommand::REFUSAL_RULES_VERSION;
+        for (id, status) in self.partitions.iter().filter(|_| !logs_refusals) {
             ensure!(
                 !status.site.is_following || status.lag_ms.is_some(),
                 "partition {id} has not reached the other site since its last election, and until \

@@ -21,7 +21,7 @@ use crate::shards::ShardGroup;
 pub(crate) use confirmation::{Confirmation, ConfirmationExchange};
 use lotus_access::{ACTIVATION_KEY, Reference};
 use lotus_feed::FeedPublisher;
-use lotus_ledger::{Ledger, SiteCommand, SiteId};
+use lotus_ledger::{Ledger, SiteId};
 use lotus_partition::MirrorStatus;
 use lotus_placement::{Change, LayoutChange, Submission};
 use lotus_transport::Peers;
@@ -68,9 +68,9 @@ pub struct SiteStatus {
     /// Whether it has a newer admin secret than it knows the other site to have.
     #[serde(default)]
     pub signs_with_old_secret: bool,
-    /// Whether the next leaders of its partitions would know that those have stopped following.
+    /// Its cluster version, or 0 from release 0.4.0.
     #[serde(default)]
-    pub logs_refusals: bool,
+    pub cluster_version: u16,
 }
 
 /// Applies the site's record to one shard.
@@ -200,7 +200,7 @@ impl Node {
             withdrawal_version: self.reference.get_withdrawal_version(),
             time_ms: self.root.get_system().get_wall_time() / 1_000_000,
             signs_with_old_secret: record.as_ref().is_some_and(|it| self.signs_with_old_secret(it)),
-            logs_refusals: self.peers.get_cluster_version() >= SiteCommand::REFUSAL_RULES_VERSION,
+            cluster_version: self.peers.get_cluster_version(),
             record,
             max_version: self.control.get_status().supported_versions.max,
             has_reference_data: progress.has_completed,

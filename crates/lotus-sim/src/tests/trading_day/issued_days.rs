@@ -96,10 +96,12 @@ fn start_recall(simulation: &mut Simulation, node: usize) -> Verdict {
 
 /// Lets every partition answer both recalls of a command, which does not commit yet.
 pub(super) fn advance_to_hold(simulation: &mut Simulation, node: usize) -> Verdict {
-    (0..2).try_for_each(|_| {
-        assert!(simulation.poll_settings_command(create_command(node)).is_err());
-        simulation.run_for(150 * MILLISECOND)
-    })
+    (0..2).try_for_each(|_| answer_next_recall(simulation, node))
+}
+
+fn answer_next_recall(simulation: &mut Simulation, node: usize) -> Verdict {
+    assert!(simulation.poll_settings_command(create_command(node)).is_err());
+    simulation.run_for(150 * MILLISECOND)
 }
 
 #[test]
@@ -145,17 +147,20 @@ fn opens_the_days_before_a_change_although_it_is_cut_off_during_the_recall() {
         let holidays = vec![create_date(2)];
         plan.other_calendar = Some(std::sync::Arc::new(ListedCalendar { days, holidays }));
     };
-    run_cluster((6, 2), adjust_plan, |simulation| {
-        let (_, cut, node) = create_cut(simulation);
-        start_recall(simulation, node)?;
+    for recall_count in [1, 2] {
+        run_cluster((6, 2), adjust_plan, |simulation| {
+            let (_, cut, node) = create_cut(simulation);
+            run_until(simulation, 6 * SECOND)?;
+            (0..recall_count).try_for_each(|_| answer_next_recall(simulation, node))?;
 
-        simulation.start_fault(&cut);
+            simulation.start_fault(&cut);
 
-        run_until(simulation, 8500 * MILLISECOND)?;
-        assert_days(simulation, (2, 1, Continuous));
-        simulation.end_fault(&cut);
-        run_until(simulation, 21 * SECOND)
-    });
+            run_until(simulation, 8500 * MILLISECOND)?;
+            assert_days(simulation, (2, 1, Continuous));
+            simulation.end_fault(&cut);
+            run_until(simulation, 21 * SECOND)
+        });
+    }
 }
 
 /// The partition observes the same if the command has committed behind the cut.

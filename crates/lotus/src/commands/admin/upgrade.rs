@@ -186,14 +186,16 @@ fn finalize_upgrade(
     timeout_seconds: u64,
     are_rows_checked: bool,
 ) -> Result<()> {
-    if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
+    let is_due = cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION);
+    let timeout = Duration::from_secs(timeout_seconds);
+    if is_due {
         // A standby site copies its records from the primary site, which is finalized first.
         let is_primary = cluster.status.find_site_role() != Some(SiteRole::Standby);
         if is_primary {
             check_rows(&cluster.config, are_rows_checked).context("nothing was changed")?;
         }
         // A rolling restart could be installing the previous release again.
-        let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
+        let config = cluster.config.clone();
         lotus_admin::run_with_restart_lease(&config, timeout, |_| {
             cluster.refresh()?;
             check_releases(&cluster.status)
@@ -210,6 +212,9 @@ fn finalize_upgrade(
         check_releases(&cluster.status)?;
     }
     wait_until(&mut cluster, timeout_seconds, check_completion)?;
+    if is_due {
+        lotus_admin::wait_for_standby_version(&cluster.config, MAX_CLUSTER_VERSION, timeout)?;
+    }
     print_result(
         format!("The cluster has version {MAX_CLUSTER_VERSION}."),
         json!({ "cluster_version": MAX_CLUSTER_VERSION }),

@@ -18,7 +18,7 @@ use lotus_config::{
 };
 use lotus_journal::ClusterId;
 use lotus_ledger::Promotion;
-use lotus_node::SiteRole;
+use lotus_node::{PeerNode, SiteRole};
 use serde_json::json;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// A backup of the primary site to start from [default: its nodes write one beside DIR]
     #[arg(long = "backup", value_name = "DIR")]
     backup_directory: Option<PathBuf>,
+    /// Replace the other standby site that the primary has got meanwhile
+    #[arg(long)]
+    replace: bool,
 }
 
 /// Returns the members of `old` with ids from 0 and new data directories. They are the same machines,
@@ -62,6 +65,14 @@ fn is_same_venue(old: &ClusterConfig, primary: &ClusterConfig, site: &SiteView) 
     let shares_secret = (old.admin_secret.iterate_accepted())
         .any(|secret| primary.admin_secret.iterate_accepted().any(|other| other == secret));
     Ok(is_named || is_founder || shares_secret || !list_promotions(old, site).is_empty())
+}
+
+/// Returns whether the peer of `primary` is neither `old` nor its successor on the same machines.
+fn has_other_standby(old: &ClusterConfig, primary: &SiteView) -> bool {
+    let is_old_node =
+        |node: &PeerNode| old.nodes.iter().any(|it| it.admin_address == node.admin_address);
+    (primary.get_record().map(|record| &record.peer))
+        .is_ok_and(|peer| peer.id != old.cluster_id && !peer.nodes.iter().any(is_old_node))
 }
 
 /// Returns the promotions at which the partitions of `primary` left the history of `old`.
@@ -133,6 +144,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     )?;
     if !is_interrupted {
         export_losses(&directory, &old, &site)?;
+        ensure!(
+            arguments.replace || !has_other_standby(&old, &site),
+            "the venue has another standby site, which would stop following; add --replace. Any \
+             lost requests of this site are already in {}",
+            directory.display()
+        );
         for node in &old.nodes {
             lotus_journal::erase_machine_memory(&node.data_directory)?;
         }

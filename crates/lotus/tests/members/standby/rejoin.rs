@@ -85,6 +85,25 @@ fn refuses_data_directories_that_never_ran_and_exports_the_gathered_ones_after_a
 }
 
 #[test]
+fn exports_its_losses_but_replaces_another_standby_site_only_on_request() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    sites.wait_until_synchronized("west");
+    sites.kill_site("west");
+    let (lost_trade, _) = sites.buy_share("east", 1);
+    sites.kill_site("east");
+    run("up --dir west --detach");
+    sites.promote_site("west");
+    run("standby create --dir north --from west --replace");
+
+    sites.0.assert_failure("standby rejoin --dir east", 1, "another standby site");
+
+    assert_eq!(sites.read_lost_trades("east"), [lost_trade]);
+    run("standby rejoin --dir east --replace");
+    sites.wait_until_synchronized("east");
+}
+
+#[test]
 fn keeps_the_zone_and_roles_of_each_machine() {
     let sites = Sites::start_primary("--partitions 1");
     let run = |arguments: &str| sites.0.run_command(arguments);

@@ -78,6 +78,7 @@ async fn write_backup(
         let write = move || {
             let _guard = guard;
             let end_time = backup.exclude_failed_entry()?;
+            backup.detect_seal()?;
             if !backup.is_final() {
                 return Ok(None);
             }
