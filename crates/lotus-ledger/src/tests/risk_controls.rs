@@ -406,3 +406,18 @@ fn known_issue_risk_state_omits_exposure() {
     let actual = state.open_value.format_decimal();
     assert_eq!(actual, "30.00", "the exposure of a firm without a credit limit is 0");
 }
+
+#[test]
+#[should_panic(expected = "a stop worth 110 is canceled under an unused limit of 200")]
+fn known_issue_credit_cancels_covered_stop() {
+    let mut replay = create_market();
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 200);
+    apply_commands(&mut replay, [Command::SetRules(RULES_VERSION)]);
+    send_action(&mut replay, 10, create_stop(Side::Sell, 5, 10));
+    send_action(&mut replay, 20, create_order(1, Side::Sell, 5, 1));
+
+    let order = create_request(21, 0, create_order(1, Side::Buy, 11, 11));
+    let actual = count_uncovered_orders(&apply_in_slices(&mut replay, &[order]));
+
+    assert_eq!(actual, 0, "a stop worth 110 is canceled under an unused limit of 200");
+}
