@@ -15,3 +15,13 @@ Verdict: holds in part.
 - For a lost replace it holds. The venue never had the id, a restarted client has forgotten it, and refusing every unknown id would never end.
 - For a refused replace, the proof needs the gateway to die. A gateway that survives has the id, and could keep it for the session's next connection, or log it once the partition serves again. That part, which the known-issue script shows, has a fix.
 - No fix exists if the replace was lost, or if its gateway fails before it can pass the id on.
+
+## A gateway that survives
+
+That part is built. When a native connection ends, its node keeps the new ids of its last 64 refused replaces whose orders may be live. The session's next native connection there treats each as announced with `LostAlias`.
+A client usually restarts at the same node, because the libraries choose the first gateway by session.
+
+- **Cost.** As after `LostAlias`, the refusal lasts for that connection even if the order has ended meanwhile.
+- **Rejected.** Passing on the links themselves would remove the wrong order after a lost replace onto the same id. Logging each refused replace would defeat the throttle that refuses it.
+- **What remains.** A restart at another node, and a lost replace. The known-issue script now shows the first.
+- **Test.** `refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refused` in `crates/lotus-sim/src/tests/requests.rs`.

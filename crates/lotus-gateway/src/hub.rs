@@ -4,7 +4,7 @@
 //! count at all of them together. A lock is held only for a lookup or one page, and no request takes one.
 
 use crate::throttle::{FirmBucket, SessionBuckets};
-use lotus_types::{FirmId, GatewayId, SessionId};
+use lotus_types::{FirmId, GatewayId, OrderId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -55,6 +55,8 @@ struct FirmState {
 struct Tables {
     firms: BTreeMap<FirmId, FirmState>,
     session_buckets: BTreeMap<SessionId, Arc<SessionBuckets>>,
+    /// The new ids of the replaces that each session's last connection was refused.
+    refused_ids: BTreeMap<SessionId, Vec<(Symbol, OrderId)>>,
     connections: BTreeMap<ConnectionKey, Arc<ConnectionRecord>>,
     /// By shard.
     open_route_counts: BTreeMap<u8, Arc<AtomicU16>>,
@@ -131,6 +133,14 @@ impl GatewayHub {
 
     pub(crate) fn get_session_buckets(&self, session: SessionId) -> Arc<SessionBuckets> {
         self.lock_tables().session_buckets.entry(session).or_default().clone()
+    }
+
+    pub(crate) fn store_refused_ids(&self, session: SessionId, ids: Vec<(Symbol, OrderId)>) {
+        self.lock_tables().refused_ids.insert(session, ids);
+    }
+
+    pub(crate) fn take_refused_ids(&self, session: SessionId) -> Vec<(Symbol, OrderId)> {
+        self.lock_tables().refused_ids.remove(&session).unwrap_or_default()
     }
 
     /// Lists the connection until the result is dropped.

@@ -173,6 +173,7 @@ impl Session {
         let first_request_id =
             next_request_id.unwrap_or_else(|| issue_first_request_id(member.login.token));
         member.last_request_id = RequestId(first_request_id.0 - 1);
+        member.load_refused_ids();
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,

@@ -221,6 +221,7 @@ impl Member {
     /// Records why the connection ends. `reason` is `None` if the client has closed it.
     #[cold]
     pub fn record_end(&mut self, reason: Option<LogoutReason>) {
+        self.store_refused_ids();
         let now = convert_to_milliseconds(self.get_time());
         // The native protocol accepts a login before the partitions have checked it.
         self.is_refused = match reason {

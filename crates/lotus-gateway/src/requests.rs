@@ -570,6 +570,7 @@ impl Member {
             if matches!(reason, RefuseReason::Unavailable | RefuseReason::DeadlineExpired) {
                 aliases.refund_cancel(request);
             }
+            aliases.record_refusal(request);
             aliases.handle_outcome(request);
         }
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);

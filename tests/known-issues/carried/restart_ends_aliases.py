@@ -1,5 +1,5 @@
 """An order rests, and its replace to a new id is refused as expired. The client restarts and cancels
-the new id. `--control` cancels on the same connection.
+the new id at another node. `--control` restarts at the same node.
 """
 
 from pathlib import Path
@@ -41,9 +41,8 @@ def check_case(directory: Path, is_control: bool) -> tuple[bool, str, str]:
         )
         template, _ = connection.submit_request(encode_frame(4, "Q8sQQQQQB", *values))
         require_condition(template == REFUSED, f"the replace got template {template}")
-        if not is_control:
-            connection.close()
-            connection = open_session(cluster, 0)
+        connection.close()
+        connection = open_session(cluster, 0 if is_control else 1)
         cancel = connection.encode_request(3, "AAA", "QB", NEW_ORDER_ID, BUY)
         template, _ = connection.submit_request(cancel)
         outcome = {CANCELED: "Canceled", REFUSED: "Refused", REJECTED: "Rejected"}[template]

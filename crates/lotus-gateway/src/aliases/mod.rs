@@ -6,6 +6,7 @@
 
 mod chain;
 mod exhaustion;
+mod handover;
 mod id_filter;
 
 use id_filter::{IdFilter, REBUILD_INTERVAL};
@@ -70,6 +71,8 @@ pub(super) struct Aliases {
     retained_count: usize,
     /// The number of links that a cancel without an outcome may carry, if its rate has cut them.
     cut_lengths: BTreeMap<RequestId, usize>,
+    /// The last replaces that were refused, oldest first. Their links may have been removed.
+    refused_keys: VecDeque<LinkKey>,
 }
 
 impl Aliases {
@@ -86,6 +89,7 @@ impl Aliases {
             exhausted_keys: VecDeque::new(),
             retained_count: if has_labels { exhaustion::LOOKUP_COUNT } else { 0 },
             cut_lengths: BTreeMap::new(),
+            refused_keys: VecDeque::new(),
         }
     }
 

@@ -12,7 +12,7 @@ use lotus_options::VenueOptions;
 use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::{
     Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, RejectReason, ReportKind,
-    Side,
+    Request, RequestId, Side,
 };
 use std::time::Duration;
 
@@ -119,6 +119,36 @@ fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
         let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
         assert_eq!(list_refusals(&messages), [11, 13].map(|id| (id, RefuseReason::Overloaded)));
         assert_eq!(find_canceled_id(&messages), Some(6));
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refused() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        connection.send_requests(
+            simulation,
+            1,
+            [1, 5].map(|id| (symbol, create_order(id, SIDE, 10))),
+        );
+        for (id, action) in [(3, create_replace(1, 2, 9)), (4, create_replace(5, 6, 9))] {
+            let request = Request { request_id: RequestId(BASE_REQUEST_ID + id), symbol, action };
+            connection.send_message(simulation, &ClientMessage::Request { request, expiry: 1 });
+        }
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        connection.send_requests(simulation, 5, [(symbol, create_cancel(5))]);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        connection.close(simulation);
+        simulation.run_for(ROUND_TRIP)?;
+        let mut restarted = Connection::log_in(simulation, GATEWAYS[0], 2);
+        restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        restarted.send_requests(simulation, 11, [2, 6].map(|id| (symbol, create_cancel(id))));
+
+        let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        assert_eq!(list_refusals(&messages), [(11, RefuseReason::Overloaded)]);
+        assert_eq!((messages.len(), find_canceled_id(&messages)), (2, None), "{messages:?}");
         Ok(())
     });
 }
