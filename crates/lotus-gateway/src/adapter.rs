@@ -167,19 +167,6 @@ impl Member {
         }
     }
 
-    /// Takes over the aliases of `previous`, the same connection's login before a reset of its
-    /// numbers, which has had every outcome.
-    pub fn inherit_aliases(&mut self, previous: &mut Self) {
-        if !previous.aliases.as_ref().is_some_and(|aliases| aliases.can_outlive_login()) {
-            return;
-        }
-        // The links are ordered by request id.
-        (self.aliases, self.last_request_id) = (previous.aliases.take(), previous.last_request_id);
-        for (attachment, previous) in self.attachments.iter_mut().zip(&previous.attachments) {
-            attachment.cursor.observed_number = previous.cursor.observed_number;
-        }
-    }
-
     /// Returns the `message_number` of the oldest request in flight.
     pub fn find_oldest_message_number(&self) -> Option<u32> {
         self.adapter.as_ref()?.labels.find_oldest_message_number()

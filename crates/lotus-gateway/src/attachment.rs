@@ -347,7 +347,7 @@ impl Member {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             cursor.delivered = last_report_number;
-            if cursor.observed_number < last_report_number {
+            if cursor.has_outdated_aliases() && cursor.observed_number < last_report_number {
                 // Inherited aliases have missed reports. Those of a new connection replace them.
                 let text =
                     format_args!("reports of partition {partition} expired during the reset");
@@ -364,7 +364,8 @@ impl Member {
     pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
         let (Fork { last_number, generation, .. }, is_native) = (fork, self.adapter.is_none());
         let &mut Attachment { ref mut cursor, is_announced, .. } = self.get_attachment(partition);
-        if (last_number..generation).contains(&cursor.observed_number) {
+        let has_position = cursor.initial_number.is_some() || cursor.observed_number > 0;
+        if has_position && (last_number..generation).contains(&cursor.observed_number) {
             cursor.observed_number = generation;
             cursor.known = cursor.known.max(generation);
         }

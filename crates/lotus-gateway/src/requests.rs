@@ -210,8 +210,12 @@ impl Member {
             return self.append_mass_quote(partition, request, deadline, output);
         }
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
-        let report_number = self.attachments[usize::from(partition.0)].cursor.observed_number;
+        let cursor = &self.attachments[usize::from(partition.0)].cursor;
+        let report_number = cursor.observed_number;
         let (previous_order_ids, chain_state) = match &self.aliases {
+            Some(aliases) if cursor.has_outdated_aliases() => {
+                aliases.withhold_chain(request, report_number)
+            }
             Some(aliases) => aliases.find_chain(request, label.is_some(), report_number),
             None => (Vec::new(), None),
         };

@@ -86,6 +86,25 @@ impl Aliases {
         }
     }
 
+    /// Like [`Self::find_chain`], while reports are missing that the ledger will not apply. A cancel
+    /// that needs an earlier id is then refused.
+    #[cold]
+    pub fn withhold_chain(
+        &self,
+        request: &Request,
+        report_number: u64,
+    ) -> (Vec<OrderId>, Option<ChainState>) {
+        let (_, state) = self.find_chain(request, true, report_number);
+        (
+            Vec::new(),
+            state.map(|state| ChainState {
+                links: Default::default(),
+                is_incomplete: true,
+                ..state
+            }),
+        )
+    }
+
     #[inline(never)]
     fn build_chain(
         &self,

@@ -1,6 +1,7 @@
-//! Passes the new ids of refused replaces to the session's next native connection at this node.
+//! What a session's next login gets of the aliases.
 //!
-//! No log has such a replace, and a restarted client cannot announce it with `LostAlias`.
+//! A FIX reset stays on its connection, and keeps them all. The next native connection at this node
+//! gets the new ids of the refused replaces, which no log has and no restarted client can announce.
 
 use super::{Aliases, get_created_key};
 use crate::member::Member;
@@ -32,6 +33,35 @@ impl Aliases {
 }
 
 impl Member {
+    /// Takes over the aliases of `previous`, the same connection's login before a reset of its
+    /// numbers, which has had every outcome.
+    pub fn inherit_aliases(&mut self, previous: &mut Self) {
+        let Some(aliases) = previous.aliases.take() else { return };
+        let has_position = |symbol: Symbol| {
+            let partition = symbol.get_partition(self.gateway.get_partition_count());
+            previous.attachments[usize::from(partition.0)].cursor.observed_number > 0
+        };
+        lotus_types::charge_reductions(aliases.links.get_count() / 8);
+        // No later replay gives its verdict on a resent request.
+        if aliases.resend_count == 0 && aliases.links.iterate_symbols().all(has_position) {
+            // The links are ordered by request id.
+            (self.aliases, self.last_request_id) = (Some(aliases), previous.last_request_id);
+            for (attachment, previous) in self.attachments.iter_mut().zip(&previous.attachments) {
+                attachment.cursor.observed_number = previous.cursor.observed_number;
+            }
+        }
+    }
+
+    /// Drops the inherited aliases if the replays, which start after `report_numbers`, omit reports
+    /// that they lack. Another engine has then confirmed those. It must precede any request.
+    pub fn check_inherited_aliases(&mut self, report_numbers: &[u64]) {
+        let mut pairs = self.attachments.iter().zip(report_numbers);
+        if pairs.any(|(it, &number)| (1..number).contains(&it.cursor.observed_number)) {
+            self.aliases = None;
+            self.attachments.iter_mut().for_each(|it| it.cursor.observed_number = 0);
+        }
+    }
+
     /// Leaves those ids at the node when the connection ends. A FIX session has its checkpoint instead.
     pub fn store_refused_ids(&mut self) {
         let aliases = self.aliases.as_mut().filter(|_| self.adapter.is_none());

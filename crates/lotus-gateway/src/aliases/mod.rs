@@ -105,11 +105,6 @@ impl Aliases {
         self.has_links() && self.named_ids.may_contain(order_id)
     }
 
-    /// Returns false if it awaits a replay's verdict on a resent request, which no later login gives.
-    pub fn can_outlive_login(&self) -> bool {
-        self.resend_count == 0
-    }
-
     /// Returns whether it has failed to record a replace.
     fn has_overflowed(&self) -> bool {
         self.overflow_id.is_some()

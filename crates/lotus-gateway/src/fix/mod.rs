@@ -142,7 +142,7 @@ impl FixState {
 
     fn resume_session(
         &mut self,
-        member: &Member,
+        member: &mut Member,
         checkpoint: &[u8],
         output: &Output,
     ) -> Result<(), Logout> {
@@ -153,6 +153,7 @@ impl FixState {
         let stored = StoredState { checkpoint, login_epoch: register.get_writer_epoch() };
         let acceptor = Acceptor::new(logon, stored, member.gateway.get_partition_count(), output)
             .map_err(convert_disconnect)?;
+        member.check_inherited_aliases(acceptor.get_report_numbers());
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
     }

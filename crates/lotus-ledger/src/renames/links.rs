@@ -72,6 +72,11 @@ impl<T: LinkData> Links<T> {
         self.links.iter().flat_map(list_ids).flatten()
     }
 
+    /// Iterates over the instrument of every link.
+    pub fn iterate_symbols(&self) -> impl Iterator<Item = Symbol> {
+        self.links.keys().map(|key| key.0)
+    }
+
     /// Returns the link at `key`.
     pub fn get_mut(&mut self, key: LinkKey) -> Option<&mut Link<T>> {
         self.links.get_mut(&key)

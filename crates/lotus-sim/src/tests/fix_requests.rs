@@ -843,8 +843,9 @@ fn shows_no_report_to_a_connection_whose_login_was_revoked_while_its_gateway_was
 }
 
 /// Fails to rename the order `a` to `b`, resets the numbers twice, and cancels `b`. If
-/// `is_duplicate`, another order has that id until it is filled during the first reset.
-fn cancel_after_live_reset(is_duplicate: bool, expected: &str) {
+/// `is_duplicate`, another order has that id until it is filled during the first reset. If
+/// `is_pipelined`, the cancel directly follows the second `Logon`.
+fn cancel_after_live_reset(is_duplicate: bool, is_pipelined: bool, expected: &str) {
     run_scenario(|simulation| {
         let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
         let session = SessionId(simulation.plan.member_count as u32 + 1);
@@ -861,10 +862,15 @@ fn cancel_after_live_reset(is_duplicate: bool, expected: &str) {
             if is_first {
                 buyer.send_action(simulation, TARGET, 1, create_order(1, Side::Buy, 9));
             }
+            if is_pipelined && !is_first {
+                break;
+            }
             connection.input.clear();
             connection.expect_message(simulation, "35=A|141=Y")?;
         }
-        connection.expect_message(simulation, &format!("150=F|11={first_id}|97=Y"))?;
+        if !is_pipelined {
+            connection.expect_message(simulation, &format!("150=F|11={first_id}|97=Y"))?;
+        }
 
         connection.send_request(simulation, "F", 2, "11=c|41=b");
 
@@ -874,12 +880,45 @@ fn cancel_after_live_reset(is_duplicate: bool, expected: &str) {
 
 #[test]
 fn cancels_an_order_by_the_id_of_a_replace_that_failed_before_a_live_reset() {
-    cancel_after_live_reset(false, "150=4|11=c|41=a");
+    cancel_after_live_reset(false, false, "150=4|11=c|41=a");
 }
 
 #[test]
 fn cancels_no_other_order_by_the_id_of_one_that_is_filled_during_a_live_reset() {
-    cancel_after_live_reset(true, "35=9|11=c|39=2");
+    cancel_after_live_reset(true, false, "35=9|11=c|39=2");
+    cancel_after_live_reset(true, true, "379=c|380=4");
+}
+
+#[test]
+fn keeps_no_alias_across_a_live_reset_after_another_engine_has_held_the_session() {
+    run_scenario(|simulation| {
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.send_request(simulation, "D", 2, "11=a|38=9");
+        first.send_request(simulation, "G", 3, "11=b|41=a|38=9|99=1");
+        first.expect_message(simulation, "35=9|11=b")?;
+        simulation.run_for(100 * MILLISECOND)?;
+        let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+        simulation.start_fault(&pause);
+        let reset = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+        let mut second = FixConnection::connect_to(simulation, GATEWAYS[1]);
+        second.send_message(simulation, "A", 1, &reset);
+        second.expect_message(simulation, "35=8|11=a|97=Y")?;
+        second.send_request(simulation, "G", 2, "11=a2|41=a|38=9");
+        second.send_request(simulation, "D", 3, "11=a|38=7");
+        second.expect_message(simulation, "150=0|11=a|38=7")?;
+        simulation.run_for(1200 * MILLISECOND)?;
+        let id = second.receive_test_request(simulation)?;
+        second.send_message(simulation, "0", 4, &format!("112={id}"));
+        simulation.run_for(ROUND_TRIP)?;
+        first.send_message(simulation, "A", 1, &reset);
+        simulation.end_fault(&pause);
+        first.expect_message(simulation, "35=A|141=Y")?;
+        simulation.run_for(100 * MILLISECOND)?;
+
+        first.send_request(simulation, "F", 2, "11=c|41=b");
+
+        first.expect_message(simulation, "379=c|380=1")
+    });
 }
 
 #[test]
