@@ -227,9 +227,14 @@ impl FeedPublisher {
         }
         let replicas = Vec::from_iter(self.partitions.list_partitions().iter().map(|partition| {
             // Not the target voters: a replica that is still being built has nothing to send.
-            let senders = select_senders(&partition.group.get_voters(), |node| {
-                node != peers.get_local_node() && !peers.can_publish(node, GroupId(partition.id.0))
-            });
+            let senders = select_senders(
+                &partition.group.get_voters(),
+                peers.get_cluster_version(),
+                |node| {
+                    node != peers.get_local_node()
+                        && !peers.can_publish(node, GroupId(partition.id.0))
+                },
+            );
             ReplicaReport {
                 partition: partition.id,
                 is_current: partition.update_publication(&queues.current_interests)

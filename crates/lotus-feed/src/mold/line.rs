@@ -27,16 +27,21 @@ const MAX_INTERRUPTION: Duration = Duration::from_secs(1);
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(60);
 /// Once a turn has queued this many datagrams, each channel adds only one packet.
 const DATAGRAMS_PER_TURN: usize = 16;
+/// Before this cluster version, the first able voter takes over each line, even if it has the other.
+const DISTINCT_SUBSTITUTES_VERSION: u16 = 5;
 
 /// Returns the nodes that send line A and line B. The first of `voters` is the preferred leader,
-/// so it sends only in place of a node that cannot.
+/// so it sends only in place of a node that cannot. Each node computes this, so all need one rule.
 pub(crate) fn select_senders(
     voters: &[NodeId],
+    cluster_version: u16,
     is_unable: impl Fn(NodeId) -> bool,
 ) -> [Option<NodeId>; 2] {
     let able_voters = || voters.iter().copied().filter(|&node| !is_unable(node));
     let preferred = [1, 2].map(|index| voters.get(index).copied().filter(|&node| !is_unable(node)));
-    let mut substitutes = able_voters().filter(|&node| !preferred.contains(&Some(node)));
+    let mut substitutes = able_voters().filter(|&node| {
+        cluster_version >= DISTINCT_SUBSTITUTES_VERSION && !preferred.contains(&Some(node))
+    });
     preferred.map(|sender| sender.or_else(|| substitutes.next()).or_else(|| able_voters().next()))
 }
 
@@ -239,10 +244,19 @@ mod tests {
     }
 
     #[test]
+    fn selects_the_senders_of_the_previous_release_until_the_finalization() {
+        let actual =
+            select_senders(&[0, 1, 2, 3, 4].map(NodeId), 4, |node| matches!(node.0, 1 | 2));
+
+        assert_eq!(actual, [Some(NodeId(0)); 2]);
+    }
+
+    #[test]
     fn keeps_the_lines_on_different_nodes_while_two_are_unsuspected() {
         let select = |voters: &[u16], suspects: &[u16]| {
             let voters: Vec<_> = voters.iter().copied().map(NodeId).collect();
-            select_senders(&voters, |node| suspects.contains(&node.0)).map(|node| node.unwrap().0)
+            select_senders(&voters, 5, |node| suspects.contains(&node.0))
+                .map(|node| node.unwrap().0)
         };
         assert_eq!(select(&[7, 8, 9], &[]), [8, 9]);
         assert_eq!(select(&[7, 8, 9], &[7]), [8, 9]);
