@@ -14,7 +14,7 @@ use super::throttle::Throttle;
 use super::window::FirmWindows;
 use lotus_access::{Connection, Grant, Logout};
 use lotus_ledger::{Attach, Login};
-use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
+use lotus_protocol::{LOGIN_EPOCH_MARGIN, LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::{Address, Time};
 use lotus_types::{
     DisconnectPolicy, FirmId, GatewayId, OrderId, PartitionId, RequestId, SessionId, Symbol,
@@ -37,7 +37,8 @@ pub(super) struct Member {
     pub session: SessionId,
     pub firm: FirmId,
     pub login: Login,
-    /// The highest epoch of a login that is known to have taken the session, or 0.
+    /// Bounds the epochs of the programs that are known to have taken the session, and of their
+    /// reconnects. It is 0 if there is none.
     pub successor_epoch: u64,
     /// A front end sets it before [`start`](Self::start).
     pub policy: DisconnectPolicy,
@@ -206,11 +207,11 @@ impl Member {
 
     /// Fails if `winner` is another connection that this one does not outrank.
     pub fn check_superseded(&mut self, winner: Login) -> Result<(), Logout> {
-        self.successor_epoch = self.successor_epoch.max(winner.epoch);
-        match winner != self.login && winner.epoch >= self.login.epoch {
-            true => Err(Logout::with_value(LogoutReason::Superseded, winner.epoch)),
-            false => Ok(()),
+        if winner == self.login || winner.epoch < self.login.epoch {
+            return Ok(());
         }
+        self.successor_epoch = self.successor_epoch.max(winner.epoch + LOGIN_EPOCH_MARGIN);
+        Err(Logout::with_value(LogoutReason::Superseded, winner.epoch))
     }
 
     /// Returns the aliases, which the first call creates.

@@ -57,3 +57,7 @@ pub const MOVE_ALL_SESSIONS: u64 = 1;
 pub const IDLE_INTERVAL_COUNT: u32 = 3;
 /// The `from_number` of a subscription that starts with the current trading day's first message.
 pub const DAY_START_NUMBER: u64 = u64::MAX;
+
+/// How far a program's first epoch is above the highest one that it knows, if its clock is behind
+/// that. The earlier program adds 1 with each attempt to reconnect, and must stay below.
+pub const LOGIN_EPOCH_MARGIN: u64 = 1000;

@@ -1,11 +1,11 @@
 //! Ends a connection, and moves the session to another gateway after a failure or on request.
 
-use super::{EPOCH_MARGIN, Phase, SessionEvent, SessionState, URGENT_DEADLINE};
+use super::{Phase, SessionEvent, SessionState, URGENT_DEADLINE};
 use crate::DisconnectReason;
 use crate::gateways::Departure;
 use crate::machine::convert_to_ns;
 use crate::retry::{Backoff, Timeout};
-use lotus_protocol::{LogoutReason, MOVE_ALL_SESSIONS};
+use lotus_protocol::{LOGIN_EPOCH_MARGIN, LogoutReason, MOVE_ALL_SESSIONS};
 
 impl SessionState {
     pub(super) fn end_connection(
@@ -22,7 +22,7 @@ impl SessionState {
             && !self.has_raised_epoch
         {
             self.has_raised_epoch = true;
-            self.login_epoch = self.login_epoch.max(value.saturating_add(EPOCH_MARGIN));
+            self.login_epoch = self.login_epoch.max(value.saturating_add(LOGIN_EPOCH_MARGIN));
             is_final = false;
         }
         is_final |= matches!(self.phase, Phase::LoggingOut { .. });

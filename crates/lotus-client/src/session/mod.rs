@@ -29,7 +29,7 @@ use crate::retry::{Backoff, Timeout};
 use held::HeldRequests;
 use ledger::Ledger;
 use liveness::Liveness;
-use lotus_protocol::ClientMessage;
+use lotus_protocol::{ClientMessage, LOGIN_EPOCH_MARGIN};
 use lotus_types::{PartitionId, Timestamp};
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
@@ -39,9 +39,6 @@ use std::{net::SocketAddr, time::Duration};
 /// After losing a connection, this many attempts get a quarter of the login timeout and no backoff.
 /// The next gateways may have failed with the last one, and trading must resume within a second.
 const FAILOVER_ATTEMPT_COUNT: u32 = 6;
-/// How far a program's first epoch is above the highest one that it knows, if its clock is behind
-/// that. The earlier program adds 1 with each attempt to reconnect, and must stay below.
-const EPOCH_MARGIN: u64 = 1000;
 /// Deadlines in the past. A driver sees that the second is replaced by the first.
 const URGENT_DEADLINE: u64 = 0;
 const IDLE_DEADLINE: u64 = 1;
@@ -121,7 +118,7 @@ impl SessionState {
             phase: Phase::Stopped,
             login_epoch: position
                 .as_ref()
-                .map_or(0, |position| position.login_epoch.saturating_add(EPOCH_MARGIN)),
+                .map_or(0, |position| position.login_epoch.saturating_add(LOGIN_EPOCH_MARGIN)),
             ledger: Ledger::new(position, options.skips_replay),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),

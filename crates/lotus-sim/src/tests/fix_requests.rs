@@ -571,6 +571,26 @@ fn takes_the_session_from_a_login_with_a_faster_clock_only_after_the_member_has_
 }
 
 #[test]
+fn keeps_the_session_when_a_displaced_program_with_a_faster_clock_reconnects() {
+    run_scenario(|simulation| {
+        Connection::log_in(simulation, GATEWAYS[1], 1)
+            .receive_messages(simulation, 2 * ROUND_TRIP)?;
+        FixConnection::log_on(simulation, 1).expect_message(simulation, "35=5")?;
+        simulation.run_for(ROUND_TRIP)?;
+        let mut connection = FixConnection::log_on(simulation, 2);
+        connection.expect_message(simulation, "35=1|112=Logon")?;
+        connection.send_message(simulation, "0", 3, "112=Logon");
+        simulation.run_for(2 * ROUND_TRIP)?;
+
+        Connection::log_in(simulation, GATEWAYS[1], 10)
+            .receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        connection.send_request(simulation, "D", 4, "11=a|38=9");
+        connection.expect_message(simulation, "150=0|11=a")
+    });
+}
+
+#[test]
 fn takes_the_session_from_a_login_with_a_faster_clock_at_its_own_gateway() {
     run_scenario(|simulation| {
         let mut native = Connection::log_in(simulation, GATEWAYS[0], 1);
