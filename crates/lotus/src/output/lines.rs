@@ -35,7 +35,8 @@ impl LineOutput {
                 directory.sync_all()?;
             }
         }
-        Ok(Self { writer, is_file: metadata.is_file(), needs_sync: false })
+        let needs_sync = !writer.buffer().is_empty();
+        Ok(Self { writer, is_file: metadata.is_file(), needs_sync })
     }
 
     /// Buffers `line` as a whole, so that a killed process leaves no part of one.

@@ -33,6 +33,8 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
         symbols.chain([SYMBOL]).chain(names.map(|name| name.parse().unwrap())).collect();
     let venue = Venue::start_with(&symbols, |settings| {
         (settings.force_tls, settings.fault_injection, settings.threads) = (true, true, Some(2));
+        // The clients send no heartbeat while the browser runs.
+        settings.cancel_on_disconnect = false;
     });
     let mut clients = [0, 1].map(|session| venue.connect_client(session, 0));
     submit_action(&mut clients[0], create_order(1, Side::Sell, 1500, "187.50"));
