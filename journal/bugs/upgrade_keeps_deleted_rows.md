@@ -22,4 +22,6 @@ Status: open until the finalization, before which no fix exists. `tests/known-is
 - **No fix exists before the finalization:** in one run, 0.1.0 replaces a login's secret and the operator deletes its row. In the other, `add-login` of 0.1.0 stores the same record and never writes a row. Both
   pass through 0.3.0 and 0.4.0, which keep the login active, and then start a rolling upgrade. Every node and directory has the same bytes. The first run must refuse the login. The second must
   keep it trading, because 0.4.0 promises an upgrade that members do not notice and that can be reversed. Only the operator can decide, and the finalization is the first step that can wait for that.
+- **Considered for an upgrade directly from 0.2.0 or 0.3.0,** which stops the cluster and so could suspend at the first start. A node's copy of the files has been unused since its import, so it lacks the rows that
+  `write-files` has added since: valid logins would be suspended and their partitions halted. The route through 0.4.0 would stay open, so it was not built.
 - **Tests:** `finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row`, `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.

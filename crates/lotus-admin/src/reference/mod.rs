@@ -178,8 +178,18 @@ pub fn prepare_settings_change(
     Directory::fetch_summary(config, None)?.prepare_settings_change(config, overrides)
 }
 
+/// Returns the nodes with a replica of `partitions`, which may be cut off with them.
+fn list_voters(config: &ClusterConfig, partitions: &[u16]) -> Vec<u16> {
+    let layout = partitions.first().and_then(|_| crate::broadcast::fetch_newest_layout(config).0);
+    let Some(layout) = layout else { return Vec::new() };
+    let voters =
+        partitions.iter().flat_map(|&id| layout.placement.get_voters(lotus_transport::GroupId(id)));
+    voters.map(|node| node.0).collect()
+}
+
 /// Waits until `version` is in effect in all but `omitted_partitions` and on every connected node.
-/// Returns the nodes that did not answer, or that are isolated and lack `version`.
+/// Returns the nodes that did not answer, or that lack `version` and are isolated or hold an omitted
+/// partition.
 pub fn wait_for_reference_version(
     config: &ClusterConfig,
     version: u64,
@@ -188,11 +198,14 @@ pub fn wait_for_reference_version(
 ) -> Result<Vec<u16>> {
     let mut partitions: BTreeSet<_> =
         (0..config.partition_count).filter(|id| !omitted_partitions.contains(id)).collect();
+    let omitted_nodes = list_voters(config, omitted_partitions);
     retry_until(timeout, || {
         let mut answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
             client.get_json::<ReferenceVersions>("/reference/versions")
         })?;
-        answers.retain(|_, answer| !answer.is_isolated || answer.node_version >= version);
+        answers.retain(|id, answer| {
+            answer.node_version >= version || !answer.is_isolated && !omitted_nodes.contains(id)
+        });
         for (partition, committed) in answers.values().flat_map(|answer| &answer.partition_versions)
         {
             partitions.retain(|&other| other != partition.0 || *committed < version);

@@ -438,11 +438,20 @@ fn finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade() {
     assert!(text.contains("session 3") && text.contains("instrument OLD"), "{text}");
     let creation = format!("standby create --from {} --dir west", venue.directory.path().display());
     Workspace::new().assert_failure(&creation, 1, "session 3");
+    let assert_version = |version| {
+        let text = venue.run_operator_command("admin upgrade status", 0);
+        assert!(text.contains(&format!("The cluster has version {version}.")), "{text}");
+    };
+    assert_version(lotus_types::MIN_CLUSTER_VERSION);
     venue.run_command("admin revoke-login 3", 0);
     let text = venue.run_operator_command("admin upgrade finalize", 1);
     assert!(!text.contains("session 3") && text.contains("instrument OLD"), "{text}");
+    assert_version(lotus_types::MIN_CLUSTER_VERSION);
     venue.run_operator_command("admin write-files", 0);
     venue.run_operator_command("admin upgrade finalize", 0);
+    assert_version(lotus_types::MAX_CLUSTER_VERSION);
+    venue.assert_output("admin logins", 0, "\n3,3,revoked\n");
+    assert!(venue.run_operator_command("admin orders", 0).contains("1 of 1 open orders"));
 }
 
 /// Release 0.4.0 gives a standby site a row for every record, as `write-files` does here.
