@@ -168,7 +168,7 @@ pub struct RetentionReport {
     pub generation: u64,
     /// The index before which it has removed its entries.
     pub first_index: u64,
-    /// Its first entry from there on, which may be after a gap.
+    /// Its first entry from there on, which may be after a gap. A missing snapshot there counts as one.
     pub first_held_index: u64,
     /// The end of a day up to which it has read back its archived copies, if it writes any. It has the snapshot there.
     pub verified_index: u64,

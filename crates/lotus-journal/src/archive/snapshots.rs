@@ -75,9 +75,16 @@ pub(super) fn read_verified_end(
 impl Archive {
     /// Atomically writes and syncs the application's state after the entry at `index`.
     pub fn write_snapshot(&self, index: u64, bytes: &[u8]) -> Result<()> {
+        self.replace_snapshot(None, index, bytes)
+    }
+
+    /// Like [`write_snapshot`](Self::write_snapshot), but first removes the snapshot at `old_index`, if
+    /// that makes enough space. A crash in between leaves neither.
+    pub fn replace_snapshot(&self, old_index: Option<u64>, index: u64, bytes: &[u8]) -> Result<()> {
         self.prepare_write()?;
-        let (length, available_length) =
-            (bytes.len() as u64, self.0.directory.read_available_bytes()?);
+        let old_length = old_index.map_or(Ok(0), |old_index| self.verify_snapshot(old_index))?;
+        let available_length = self.0.directory.read_available_bytes()?.saturating_add(old_length);
+        let length = bytes.len() as u64;
         if length > available_length {
             // The attempt would use up the space that is reserved for cancels.
             let message =
@@ -92,6 +99,7 @@ impl Archive {
             BodySummary::compute(bytes, &trailer),
         );
         self.quarantine_if_damaged(index)?;
+        old_index.map(|old_index| self.remove_snapshot(old_index)).transpose()?;
         self.0.directory.write_file(&get_snapshot_name(index), [&header, bytes, &trailer])?;
         self.add_snapshot(index);
         Ok(())

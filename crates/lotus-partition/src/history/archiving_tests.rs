@@ -80,8 +80,18 @@ fn create_replica_with_gap(day_count: u32) -> (TestLog, TestLog) {
 
 #[test]
 fn frees_a_disk_that_has_no_space_for_the_snapshot_at_a_cut() {
+    check_cut_on_full_disk(&[1, 201, 401], false);
+}
+
+#[test]
+fn replaces_its_only_snapshot_if_the_earlier_files_free_too_little() {
+    check_cut_on_full_disk(&[1], true);
+}
+
+/// Writes a snapshot after the 200 orders from each of `first_ids`.
+fn check_cut_on_full_disk(first_ids: &[u64], may_replace_snapshot: bool) {
     let mut log = TestLog::new();
-    for first_id in [1, 201, 401] {
+    for &first_id in first_ids {
         log.append_actions(1, (first_id..first_id + 200).map(|id| create_order(id, Side::Sell, 1)));
         let (index, state) = (log.get_history().get_last_index(), log.apply_entries(&mut ()));
         log.archive.write_snapshot(index, &state.encode_snapshot()).unwrap();
@@ -91,7 +101,12 @@ fn frees_a_disk_that_has_no_space_for_the_snapshot_at_a_cut() {
     log.disk.set_capacity(Some(log.disk.get_used_bytes() + 1000));
     let create_days = |boundary| {
         let ends = list_period_ends(&log.get_history().advance_state(None).unwrap().ledger);
-        let goal = RetentionGoal { boundary, due_boundary: cut_index, ..RetentionGoal::default() };
+        let goal = RetentionGoal {
+            boundary,
+            due_boundary: cut_index,
+            may_replace_snapshot,
+            ..RetentionGoal::default()
+        };
         let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
         ClosedDays::new(log.get_history(), ends, name, None, goal, Default::default())
     };

@@ -27,6 +27,8 @@ pub(crate) struct RetentionGoal {
     pub lost_gaps: Vec<RangeInclusive<u64>>,
     /// The index from which a peer retains entries that this replica has removed before they expired.
     pub peer_first_index: Option<u64>,
+    /// Whether this replica may remove its only snapshot to make space for the one at `boundary`.
+    pub may_replace_snapshot: bool,
 }
 
 /// The end of a day, or of a part of one whose journal was cut.
@@ -217,7 +219,7 @@ impl ClosedDays {
     }
 
     /// Computes the snapshot at `index`, the end of a period. If the disk has no space for it, that period
-    /// still expires, and what precedes the newest snapshot is removed first.
+    /// still expires. What precedes the newest snapshot is removed first, and then that snapshot itself.
     fn write_missing_snapshot(&mut self, index: u64) -> Result<(), HistoryError> {
         let History { log: LogView { archive, .. }, amendments, hash_seed, .. } = &self.history;
         let log = LogView::new(archive.clone(), index, Vec::new());
@@ -226,8 +228,14 @@ impl ClosedDays {
             Err(error) if error.is_disk_full() && index <= self.goal.boundary => {
                 let mut snapshots = archive.list_snapshots().into_iter();
                 let is_base = |&base: &u64| base < index && archive.verify_snapshot(base).is_ok();
-                snapshots.rfind(is_base).map(|base| archive.set_first_index(base)).transpose()?;
-                return Err(error);
+                let Some(base) = snapshots.rfind(is_base) else { return Err(error) };
+                if base > archive.get_coverage().first_index || !self.goal.may_replace_snapshot {
+                    archive.set_first_index(base)?;
+                    return Err(error);
+                }
+                let state = History { log, ..self.history.clone() }.advance_state(None)?;
+                archive.replace_snapshot(Some(base), index, &state.encode_snapshot())?;
+                archive.set_first_index(index)?;
             }
             Err(error)
                 if error.is_disk_full()

@@ -3,6 +3,8 @@
 //! A missing report can only delay the boundary, so nothing here depends on time.
 
 use lotus_frames::RetentionReport;
+use lotus_types::NodeId;
+use std::collections::BTreeMap;
 
 /// What one replica knows about all replicas of its partition.
 pub(super) struct ReplicaReports {
@@ -82,6 +84,20 @@ impl ReplicaReports {
     }
 }
 
+/// Returns whether `local_node` may be without a snapshot for a moment. The replicas take turns by their
+/// ids, and each needs all others to have the start of their history, so only one ever lacks it.
+pub(super) fn may_replace_snapshot(
+    reports: &BTreeMap<NodeId, RetentionReport>,
+    local_node: NodeId,
+    boundary: u64,
+) -> bool {
+    reports.len() > 1
+        && reports.iter().all(|(&node, report)| {
+            report.first_held_index <= report.first_index
+                && (node >= local_node || report.first_index >= boundary)
+        })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -124,6 +140,31 @@ mod tests {
                 expected,
                 "{replicas:?}"
             );
+        }
+    }
+
+    #[test]
+    fn lets_one_replica_at_a_time_replace_its_snapshot() {
+        for (replicas, expected) in [
+            ([(5, 5), (5, 5), (5, 5)], Some(0)),
+            ([(5, 6), (5, 5), (5, 5)], None),
+            ([(9, 10), (5, 5), (5, 5)], None),
+            ([(9, 9), (5, 5), (5, 5)], Some(1)),
+            ([(9, 9), (5, 5), (5, 7)], None),
+            ([(9, 9), (9, 9), (5, 5)], Some(2)),
+        ] {
+            let reports = replicas.map(|(first_index, first_held_index)| RetentionReport {
+                first_index,
+                first_held_index,
+                ..RetentionReport::default()
+            });
+            let reports = BTreeMap::from_iter((0..).map(NodeId).zip(reports));
+
+            let actual = reports.iter().filter(|&(&node, report)| {
+                report.first_index < 9 && may_replace_snapshot(&reports, node, 9)
+            });
+
+            assert!(actual.map(|(node, _)| node.0).eq(expected), "{replicas:?}");
         }
     }
 

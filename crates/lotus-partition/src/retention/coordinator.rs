@@ -1,10 +1,11 @@
 //! The process that exchanges [`RetentionReport`]s, logs the retention boundary on the leader, and
 //! sets the goal of the work for the closed days.
 
-use super::boundary::ReplicaReports;
+use super::boundary::{ReplicaReports, may_replace_snapshot};
 use crate::Partition;
 use crate::history::{RetentionGoal, find_due_boundary, list_period_ends};
 use lotus_frames::{FrameHeader, RetentionReport, send_frame};
+use lotus_journal::DiskLevel;
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
 use lotus_options::RetentionPolicy;
@@ -111,7 +112,10 @@ impl RetentionCoordinator {
         let RetentionGoal { boundary, due_boundary, .. } = self.goal;
         let first_index = archive.get_coverage().first_index;
         (self.error, self.goal.peer_first_index, self.assumed_boundary) = (None, None, 0);
-        if self.reports.is_empty() && first_index.max(due_boundary) <= boundary {
+        let needs_space =
+            first_index < boundary && partition.group.get_disk_level() >= DiskLevel::Critical;
+        self.goal.may_replace_snapshot = false;
+        if self.reports.is_empty() && first_index.max(due_boundary) <= boundary && !needs_space {
             return;
         }
         // An empty replica may have its entries on a volume that is not mounted.
@@ -120,14 +124,20 @@ impl RetentionCoordinator {
         else {
             return;
         };
+        let lacks_snapshot = first_index > 1 && !archive.list_snapshots().contains(&first_index);
         let (reports, silent_nodes) = self.exchange_reports(RetentionReport {
             generation,
             first_index,
-            first_held_index: *held_range.start(),
+            first_held_index: (first_index + u64::from(lacks_snapshot)).max(*held_range.start()),
             verified_index,
             has_archive_directory: partition.archive_directory.is_some(),
             standby_index: partition.get_standby_index(),
         });
+        let peers = &partition.peers;
+        self.goal.may_replace_snapshot = needs_space
+            && reports.is_complete
+            && !self.reports.keys().any(|&node| peers.is_suspected(node))
+            && may_replace_snapshot(&self.reports, peers.get_local_node(), boundary);
         if !silent_nodes.is_empty() && (silent_nodes - self.excused_nodes).is_empty() {
             self.assumed_boundary = reports.find_reported_start().unwrap_or(0);
         }
