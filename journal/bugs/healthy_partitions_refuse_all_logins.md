@@ -1,6 +1,6 @@
 # When half of the partitions stopped, the others accepted no login
 
-Status: open
+Status: open only without the control group's quorum, or on a node that starts in the minority; no fix exists for those
 
 - **Found by** the independent test of the cluster area.
 - **Symptom.** Three of six nodes were killed. The twelve partitions on the others were healthy, but every login got `Move`.
@@ -10,12 +10,17 @@ Status: open
   must send their sessions to the majority. One of the two promises fails whatever they do at that login.
 - **Rejected.** Accepting a session that returns after it has tried the other gateways would keep both. But the other side may
   have revoked its secret, and a partition on this side would execute its orders. Only the refusal prevents that.
-- **Test.** `is_not_isolated_when_half_of_the_groups_stop` in crates/lotus-transport/tests/transport/detection.rs.
-  tests/known-issues/cluster/healthy_partitions_refuse_all_logins.py now stops six of nine nodes, and shows what remains.
+- **Second fix.** No revocation can commit elsewhere while the survivors have the control group's quorum. Such a node is no longer isolated, so it also checks for missed records and cancels on disconnect, as a side with half of the partitions does.
+  It still logs its sessions out once, and refuses each session's first login, because the others may only be cut off. `/ready` stays at 503 for the same reason.
+  - A node that has been in the minority since its start stays isolated. In one run it has restarted beside dead nodes. In another it and its peers were removed, and run with old disks whose layout gives them that quorum. They observe the same until they reach a member, and the second must not trade.
+  - Rejected: ending the isolation after a timeout. Every later login of a cut would then stay on the side with fewer partitions.
+  - Cost: behind a cut, such a minority cancels the protected orders of the sessions that it no longer hears, in its own partitions.
+- **Tests.** Those in crates/lotus-sim/src/tests/minorities.rs, and `is_not_isolated_when_half_of_the_groups_stop` in crates/lotus-transport/tests/transport/detection.rs.
+  tests/known-issues/cluster/healthy_partitions_refuse_all_logins.py stops six of nine nodes with the control group, and shows what remains.
 
 ## Second reading
 
 Verdict: holds in part.
 
 - If the survivors lack the control group's quorum, it holds. The silent side may have revoked the secret, and a cut-off node must send such a connection no reports, so the refusal is the safe answer.
-- If they have that quorum, no revocation can exist elsewhere. The only conflict is then with `Move`, and the rejected design resolves it: accept a session that returns after a `Move`. That part has a fix.
+- If they have that quorum, no revocation can exist elsewhere. The only conflict is then with `Move`, and the rejected design resolves it: accept a session that returns after a `Move`. That is now the second fix.

@@ -2,7 +2,8 @@
 //!
 //! A gateway that cannot serve logs every session out at once. One that drains or stops loses no
 //! request: it asks each session to move and serves it meanwhile. A client that cannot be asked, or
-//! does not comply, is logged out at a moment when it has every outcome.
+//! does not comply, is logged out at a moment when it has every outcome. A minority that can serve
+//! logs each session out once, in case the other nodes are only cut off.
 
 use super::Gateway;
 use super::member::Member;
@@ -45,6 +46,8 @@ pub(super) struct Mover {
     /// Each with the start of its move. They are checked in rotation.
     moving_sessions: VecDeque<(SessionId, Time)>,
     next_batch_time: Time,
+    /// The start of the node's minority whose sessions have been listed for a logout.
+    minority_start_time: Option<Time>,
     /// The sessions that may lack the `GatewayList` with `listing_revision`.
     unnotified_sessions: Vec<SessionId>,
     listing_revision: u32,
@@ -60,6 +63,7 @@ impl Mover {
             batch_length,
             moving_sessions,
             next_batch_time: Time::ZERO,
+            minority_start_time: None,
             unnotified_sessions: Vec::new(),
             listing_revision: 0,
             next_listing_time: Time::ZERO,
@@ -136,17 +140,23 @@ impl Process for Mover {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.distribute_listing(context);
         let (peers, now) = (&self.gateway.peers, context.get_time());
-        if !self.gateway.should_move_clients() {
-            self.unstarted_sessions.clear();
-        } else if self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty() {
-            self.unstarted_sessions.extend(self.gateway.directory.borrow().keys());
+        let start_time = peers.get_minority_start_time();
+        let is_in_minority = start_time.is_some();
+        let has_changed =
+            std::mem::replace(&mut self.minority_start_time, start_time) != start_time;
+        let is_idle = self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty();
+        let should_move = self.gateway.should_move_clients();
+        if (should_move && is_idle) || (is_in_minority && has_changed) {
+            self.unstarted_sessions = self.gateway.directory.borrow().keys().copied().collect();
             self.batch_length =
                 self.unstarted_sessions.len().div_ceil(BATCH_COUNT).min(MAX_BATCH_LENGTH);
+        } else if !should_move && !is_in_minority {
+            self.unstarted_sessions.clear();
         }
         if self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty() {
             return Ok(());
         }
-        if peers.is_isolated() || peers.has_faster_gateway() || self.gateway.is_redirecting() {
+        if is_in_minority || peers.has_faster_gateway() || self.gateway.is_redirecting() {
             self.next_batch_time = now;
             self.log_out_batch();
         } else if now >= self.next_batch_time {

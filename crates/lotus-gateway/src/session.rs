@@ -105,6 +105,9 @@ impl Session {
         let gateway = &self.gateway;
         if gateway.should_move_clients() {
             return Err(LogoutReason::Move.into());
+        } else if let Some(start_time) = gateway.peers.get_minority_start_time() {
+            let buckets = gateway.hub.get_session_buckets(session);
+            buckets.admit_minority_login(start_time, context.get_time())?;
         }
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
         let create_member =

@@ -88,11 +88,23 @@ pub(super) struct SessionBuckets {
     mass_cancels: Bucket,
     quote_entries: Bucket,
     logins: Bucket,
+    /// When a login was last refused because the node was in a minority, in nanoseconds.
+    minority_refusal_time: AtomicU64,
     /// Those of the first three.
     rates: [StoredRate; 3],
 }
 
 impl SessionBuckets {
+    /// Refuses the first login since the node has entered a minority at `start_time`. The client then
+    /// tries the other gateways, and returns only if none of them serves it.
+    pub fn admit_minority_login(&self, start_time: Time, now: Time) -> Result<(), Logout> {
+        if self.minority_refusal_time.load(Relaxed) >= start_time.0 {
+            return Ok(());
+        }
+        self.minority_refusal_time.store(now.0, Relaxed);
+        Err(LogoutReason::Move.into())
+    }
+
     /// Counts an authenticated login, which the partitions journal. Clients answer the refusal by trying again.
     pub fn admit_login(&self, session: SessionId, now: Time) -> Result<(), Logout> {
         let rate = Rate::new(LOGIN_RATE, LOGIN_BURST);

@@ -162,6 +162,8 @@ impl NodeStatus {
             return Err("the node is draining");
         } else if self.membership.is_isolated {
             return Err("the node is isolated");
+        } else if self.membership.is_in_minority {
+            return Err("the node reaches a minority of the nodes and partitions");
         } else if self.membership.is_slow {
             return Err("the node's round trips exceed half of order_deadline");
         }

@@ -25,6 +25,7 @@ mod link_backlog;
 mod live_market;
 mod logins;
 mod market_data;
+mod minorities;
 mod operations;
 mod overload;
 mod protection;

@@ -6,7 +6,7 @@ pub(super) mod issued_days;
 mod limits;
 mod operator;
 mod other_hours;
-mod outages;
+pub(super) mod outages;
 mod restrictions;
 
 use super::scenarios::*;

@@ -13,6 +13,9 @@ pub struct MembershipStatus {
     pub incarnation: u64,
     /// See [`Peers::is_isolated`].
     pub is_isolated: bool,
+    /// See [`Peers::get_minority_start_time`].
+    #[serde(default)]
+    pub is_in_minority: bool,
     /// Whether its links are too slow for orders, while those of another gateway are not.
     pub is_slow: bool,
     /// Present while the order deadline is too short for its links.
@@ -74,6 +77,7 @@ impl Peers {
             is_slow: self.has_faster_gateway(),
             deadline_warning: view.deadline_warning,
             is_isolated: self.is_isolated(),
+            is_in_minority: self.get_minority_start_time().is_some(),
             suspicion_count: view.suspicion_count,
             last_refusal: view.last_refusal.as_ref().map(ToString::to_string),
             recoveries: self.get_recoveries(),

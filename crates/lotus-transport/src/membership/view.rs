@@ -31,6 +31,10 @@ pub(crate) struct View {
     /// Indexed by group id.
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
+    /// See [`Peers::get_minority_start_time`].
+    minority_start_time: Option<Time>,
+    /// Whether the node has been outside a minority since its start.
+    has_reached_majority: bool,
     /// See [`Peers::find_absence_end_time`].
     pub(super) absence_end_time: Time,
     is_stopping: bool,
@@ -56,6 +60,8 @@ impl View {
             min_wall_offset: 0,
             leaders: Vec::new(),
             is_isolated: false,
+            minority_start_time: None,
+            has_reached_majority: false,
             absence_end_time: now,
             is_stopping: false,
             absent_nodes: NodeSet::default(),
@@ -133,8 +139,15 @@ impl Peers {
         self.get_peer(node).borrow().suspected_since
     }
 
-    /// Returns whether this node is on the minority side of a cut: it reaches neither a majority of
+    /// Returns since when this node may be on the minority side of a cut: it reaches neither a majority of
     /// the matching nodes and zones nor a quorum of half of the groups. That includes the time before the first links.
+    pub fn get_minority_start_time(&self) -> Option<Time> {
+        self.state.view.borrow().minority_start_time
+    }
+
+    /// Returns whether this node is in a [minority](Self::get_minority_start_time) that must not serve
+    /// members. One with a quorum of the control group can miss no record, and may serve its groups,
+    /// unless the node has been in it since its start, and so may have an outdated placement.
     pub fn is_isolated(&self) -> bool {
         self.state.view.borrow().is_isolated
     }
@@ -336,8 +349,14 @@ impl Peers {
     /// Recomputes what derives from the claims, suspicions and routes.
     pub(crate) fn refresh_view(&self) {
         let placement = self.get_placement();
-        let is_isolated = self.compute_isolation();
+        let is_in_minority = self.is_outside_majority();
+        let can_serve = self.reaches_quorum(CONTROL_GROUP)
+            && placement.iterate_groups().any(|group| self.reaches_quorum(group));
         let mut view = self.state.view.borrow_mut();
+        view.has_reached_majority |= !is_in_minority;
+        view.minority_start_time =
+            is_in_minority.then(|| view.minority_start_time.unwrap_or_else(|| self.get_time()));
+        let is_isolated = is_in_minority && !(can_serve && view.has_reached_majority);
         if std::mem::replace(&mut view.is_isolated, is_isolated) {
             view.absence_end_time = self.get_time();
         }
@@ -365,13 +384,16 @@ impl Peers {
         self.state.view.borrow().leader_subscribers.iter().for_each(Waker::wake);
     }
 
+    fn reaches_quorum(&self, group: GroupId) -> bool {
+        let placement = self.get_placement();
+        is_majority(placement.get_voters(group).iter().map(|&node| !self.is_suspected(node)))
+    }
+
     /// The second condition matters when zones are uneven: a zone that holds half of the nodes can
     /// fail while every group keeps its quorum.
-    fn compute_isolation(&self) -> bool {
+    fn is_outside_majority(&self) -> bool {
         let placement = self.get_placement();
         let is_reachable = |node: NodeId| !self.is_suspected(node);
-        let has_quorum =
-            |group| is_majority(placement.get_voters(group).iter().copied().map(is_reachable));
         let matching_nodes = placement
             .iterate_nodes()
             .filter(|&node| placement.get_node(node).is_matching && placement.is_member(node));
@@ -383,7 +405,8 @@ impl Peers {
         let has_majority =
             is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values());
         // With half of the groups, no other side of a cut could serve a client better.
-        !has_majority && is_majority(placement.iterate_groups().map(|group| !has_quorum(group)))
+        !has_majority
+            && is_majority(placement.iterate_groups().map(|group| !self.reaches_quorum(group)))
     }
 
     /// Returns the nodes that have working direct links to both the local node and `target`.

@@ -17,7 +17,7 @@ pub(super) fn answer_removal_query(peers: &Peers, socket: &Socket, dialer: NodeI
     }
 }
 
-/// Asks each peer in turn, while the local node is isolated.
+/// Asks each peer in turn, while the local node is in a minority.
 #[derive(Default)]
 pub struct RemovalProbe {
     /// The current query, and whether its handshake is complete.
@@ -29,7 +29,7 @@ pub struct RemovalProbe {
 impl RemovalProbe {
     /// Returns whether a peer has said that the local node is removed. Call it several times per second.
     pub fn poll_removal(&mut self, peers: &Peers) -> bool {
-        if !peers.is_isolated() {
+        if peers.get_minority_start_time().is_none() {
             (self.query, self.next_query_time) = (None, None);
             return false;
         }

@@ -6,11 +6,11 @@ use crate::tests::administration::run_cluster;
 use lotus_access::ReferenceChange;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
-pub(super) fn list_voters(simulation: &Simulation, group: GroupId) -> Vec<usize> {
+pub(crate) fn list_voters(simulation: &Simulation, group: GroupId) -> Vec<usize> {
     simulation.layout.placement.get_voters(group).iter().map(|voter| voter.get_index()).collect()
 }
 
-pub(super) fn list_other_nodes(simulation: &Simulation, nodes: &[usize]) -> Vec<usize> {
+pub(crate) fn list_other_nodes(simulation: &Simulation, nodes: &[usize]) -> Vec<usize> {
     (0..simulation.plan.nodes.len()).filter(|node| !nodes.contains(node)).collect()
 }
 
