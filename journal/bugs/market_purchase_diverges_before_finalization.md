@@ -19,3 +19,14 @@ Verdict: holds in part.
 - For a command that a leader of 0.4.0 has logged, and whose output no digest, snapshot or recorded chunk shows, it holds. It applies unchanged to the purchase at the close.
 - It does not cover a leader of this release, which chooses what it proposes. That can refuse the purchase while the outcome may depend on the cache. The third design above is such a fix, and was rejected for its cost alone. It need not refuse a firm that has no offer in that book and no request in flight.
 - Nor does it cover a replay with later evidence, for which the first design is a fix.
+
+The leader's refusal was then designed against the code, in three forms, and not built:
+
+| Refuses a market purchase with cancel-resting under `max_order_notional` | Result |
+|---|---|
+| always | Complete. With those two as the venue's defaults, no market purchase works from the first upgraded leader until the finalization |
+| if the firm has an offer in the book, or a request in flight | Complete. It refuses the firms that use cancel-resting, for as long as they quote, and needs a count of each firm's requests on the path of every order |
+| if the applied state shows a shortage of credit or a pending phase | It refuses nothing that would trade, but misses a shortage that requests in flight cause, which is how a busy firm gets one |
+
+The first two stop valid orders in every upgrade, to prevent a divergence that needs a cached depth, a restart, and a purchase at the limit during a shortage or a change of phase, and in which nothing trades.
+A mark in the command that makes replicas drop the depth first would refuse nothing, but 0.4.0 would replay that log differently.
