@@ -9,5 +9,7 @@ Status: fixed
   accepts only the next part, so a new leader can continue. Until the last one, a partition neither confirms a first limit to its peers nor accepts their confirmations, so that limit grants nothing.
   Searching before `SetRules(5)` would miss the trades that are in flight. Searching only at a first limit would make the firm wait for the whole search.
 - **Cost.** Each leader reads the day's trades once after the finalization. A firm that gets its first limit meanwhile is refused with `InsufficientCredit`.
-- **Limits.** If retention has removed the start of the day, the leader logs a warning and adds nothing. A firm that got its first limit under version 4 keeps the exposure that 0.4.0 has computed.
+- **After a cut of the journal** the leader reads the day's archived parts. At first it added nothing then, which the independent test of the fixes found. If the parts are discarded or unreadable,
+  it logs a warning, and a first limit grants nothing until the day ends: a partial sum would let the firm trade past it.
+- **Limit.** A firm that got its first limit under version 4 keeps the exposure that 0.4.0 has computed.
 - **Test.** `counts_the_earlier_trades_of_the_day_against_a_first_limit` in `lotus-sim`, and `confirms_no_first_limit_before_the_trades_that_precede_an_upgrade_are_counted` in `lotus-ledger`.

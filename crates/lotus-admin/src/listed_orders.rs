@@ -12,7 +12,7 @@ use std::time::Duration;
 const MAX_TRACE_COUNT: usize = 4;
 
 /// Cancels the order that had `order_id` and `reference` in a listing, also after its member has replaced
-/// it. Returns false if it has ended, or cannot be told from another.
+/// it. Returns false if it has ended, or cannot be followed.
 pub fn cancel_listed_order(
     config: &ClusterConfig,
     (symbol, session): (Symbol, SessionId),
@@ -52,13 +52,52 @@ fn iterate_events(trace: &TraceView) -> impl Iterator<Item = (OrderId, Sequence)
     })
 }
 
-/// Returns the last event of the only one of `traces` that was live at the event `reference`, if it is open.
+/// Returns the last event of the order that has had `reference`, if `traces` show which, and it is open.
 fn find_last_event(traces: &[TraceView], reference: Sequence) -> Option<(OrderId, Sequence)> {
-    let mut candidates = traces.iter().filter(|trace| {
-        (trace.is_carried || iterate_events(trace).any(|event| event.1 <= reference))
-            && (trace.state == OrderState::Open
-                || iterate_events(trace).any(|event| event.1 > reference))
-    });
-    let trace = candidates.next().filter(|_| candidates.next().is_none())?;
+    let has_event = |trace, sequence| iterate_events(trace).any(|event| event.1.0 == sequence);
+    let owner = (traces.iter())
+        .find(|trace| trace.carried_reference == Some(reference) || has_event(trace, reference.0));
+    let trace = owner.or_else(|| {
+        // The remainder of an incoming order rests with the event after its last report.
+        let sequence = reference.0.checked_sub(1)?;
+        let mut candidates = traces.iter().filter(|trace| has_event(trace, sequence));
+        candidates.next().filter(|_| candidates.next().is_none())
+    })?;
     iterate_events(trace).last().filter(|_| trace.state == OrderState::Open)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each event has the order's id and a sequence number.
+    fn create_trace(carried_reference: Option<u64>, events: &[(u64, u64)]) -> TraceView {
+        let create_event = |&(order_id, sequence): &(u64, u64)| serde_json::json!({ "order_id": order_id.to_string(), "sequence": sequence });
+        TraceView {
+            symbol: "A".to_owned(),
+            session: SessionId(1),
+            venue_order_id: None,
+            state: OrderState::Open,
+            is_carried: carried_reference.is_some(),
+            carried_reference: carried_reference.map(Sequence),
+            events: events.iter().map(create_event).collect(),
+        }
+    }
+
+    #[test]
+    fn selects_only_the_order_that_has_had_the_listed_reference() {
+        let renamed_order = create_trace(None, &[(1, 3), (2, 4)]);
+        for (traces, expected_sequence) in [
+            (vec![renamed_order.clone(), create_trace(None, &[(1, 5), (1, 9)])], Some(9)),
+            (vec![create_trace(None, &[(1, 4), (1, 9)])], Some(9)),
+            (vec![renamed_order, create_trace(None, &[(1, 4), (1, 9)])], None),
+            (vec![create_trace(Some(5), &[(1, 9)])], Some(9)),
+            (vec![create_trace(Some(7), &[(1, 9)])], None),
+            (vec![create_trace(Some(2), &[(1, 9)])], None),
+        ] {
+            let actual = find_last_event(&traces, Sequence(5)).map(|event| event.1.0);
+
+            assert_eq!(actual, expected_sequence, "{traces:?}");
+        }
+    }
 }

@@ -97,6 +97,9 @@ pub struct TraceView {
     pub state: OrderState,
     /// Whether the order is older than the searched history, so that its first events are missing.
     pub is_carried: bool,
+    /// Its [`OrderView::reference`] at the start of that history, if it then had the searched id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried_reference: Option<lotus_types::Sequence>,
     /// Its reports, each with a `time` and a `description`.
     pub events: Vec<serde_json::Value>,
 }
@@ -268,7 +271,10 @@ pub fn cancel_order(
         {
             let listing = (OrderId::from_operator_text(&order.order_id), order.reference);
             is_canceled = crate::cancel_listed_order(config, (symbol, session), listing, timeout)?;
-            ensure!(is_canceled, "order {id} has just ended, so nothing was canceled");
+            ensure!(
+                is_canceled,
+                "order {id} has just ended or keeps changing, so nothing was canceled"
+            );
         }
     }
     ensure!(

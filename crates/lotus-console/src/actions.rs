@@ -96,7 +96,7 @@ impl Console {
                         listing,
                         timeout
                     )?,
-                    "Nothing was canceled: the order has ended since it was listed, or another has had its id."
+                    "Nothing was canceled: the order has ended, or has changed too often since it was listed and is still open."
                 );
                 "The order is canceled.".to_owned()
             }

@@ -37,6 +37,8 @@ pub struct OrderTrace {
     pub session: SessionId,
     /// Whether it already rested at the start of the replay, so that its first reports are missing.
     pub is_carried: bool,
+    /// Its stable reference at that start, if it then had the searched id.
+    pub carried_reference: Option<Sequence>,
     /// Whether it still rested where a gap in the log begins, so that its last reports are missing.
     pub is_truncated: bool,
     /// The state of a quote, if a mass quote has set it.
@@ -63,8 +65,16 @@ pub enum OrderState {
 
 impl OrderTrace {
     fn new(symbol: Symbol, session: SessionId, is_carried: bool) -> Self {
-        let (quote_state, reports) = Default::default();
-        Self { symbol, session, is_carried, is_truncated: false, quote_state, reports }
+        let (carried_reference, quote_state, reports) = Default::default();
+        Self {
+            symbol,
+            session,
+            is_carried,
+            carried_reference,
+            is_truncated: false,
+            quote_state,
+            reports,
+        }
     }
 
     /// Returns the state after the last report.
@@ -174,7 +184,9 @@ impl Tracer {
     pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
         for book in books.iterate_books() {
             let symbol = book.get_instrument().symbol;
-            for RestingOrder { session, order_id, reference, .. } in book.iterate_live_orders() {
+            for order @ RestingOrder { session, order_id, reference, .. } in
+                book.iterate_live_orders()
+            {
                 if !self.is_in_scope(symbol, session) {
                     continue;
                 }
@@ -186,8 +198,9 @@ impl Tracer {
                     || self.entry
                         == Some((symbol, label.map_or(reference, |label| label.entry_sequence)))
                 {
-                    self.traces
-                        .insert((self.gap_count, number), OrderTrace::new(symbol, session, true));
+                    let mut trace = OrderTrace::new(symbol, session, true);
+                    trace.carried_reference = Some(order.get_stable_reference());
+                    self.traces.insert((self.gap_count, number), trace);
                 }
             }
         }

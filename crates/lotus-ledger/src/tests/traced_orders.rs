@@ -50,3 +50,20 @@ fn cancels_the_traced_order_under_its_latest_id_and_never_another() {
         assert_eq!(cancel_order(&mut replay, 1, traced_sequence), expected, "{actions:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the replaces have left the recording")]
+fn known_issue_console_misses_order_of_active_maker() {
+    let mut replay = create_venue(1);
+    apply_commands(
+        &mut replay,
+        [Command::SetRules(5), create_request(10, 0, create_quote(1, Side::Buy, 5))],
+    );
+    cancel_order(&mut replay, 1, 1);
+
+    let replaces =
+        (0..2000).map(|index| create_request(10, 0, create_replace(1, 1, 6 + index % 2)));
+    apply_commands(&mut replay, replaces);
+
+    assert_eq!(cancel_order(&mut replay, 1, 1), Some(1), "the replaces have left the recording");
+}

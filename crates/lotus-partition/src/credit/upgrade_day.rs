@@ -1,11 +1,11 @@
 //! Reads from the history what the ledger lacks on the [day of an upgrade](lotus_ledger::UpgradeDay).
 
-use crate::history::HistoryError;
+use crate::history::{ArchivedTrades, HistoryError};
 use crate::{History, Partition, TradeQuery};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{Command, EntryHeader, UpgradeCommand};
 use lotus_runtime::{Job, JobQueue, Waker};
-use lotus_types::{BusinessDate, ReportKind, RiskScope, charge_reductions};
+use lotus_types::{BusinessDate, PartitionId, ReportKind, RiskScope, charge_reductions};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -17,6 +17,8 @@ pub(super) struct TradeSums {
     /// The position of the last report that it has examined.
     position: u64,
     values: BTreeMap<RiskScope, u128>,
+    /// Set once the retained history has turned out to start too late.
+    archived_trades: Option<Box<ArchivedTrades>>,
 }
 
 /// A leader's search. Its results depend only on the log, so any leader can continue their commands.
@@ -28,6 +30,8 @@ pub(super) enum UpgradeSearch {
     /// Each job reads one page of trades, unless it has failed.
     Summing(Job<(TradeSums, Result<(), HistoryError>)>),
     Paused(TradeSums),
+    /// The start of the day cannot be read. The next leader tries again.
+    Failed,
 }
 
 impl UpgradeSearch {
@@ -69,21 +73,26 @@ impl UpgradeSearch {
                 None => return Self::Summing(job),
                 Some(Ok((sums, Ok(())))) => sums,
                 Some(Ok((sums, Err(error)))) if error.is_temporary() => return Self::Paused(sums),
-                Some(Ok((sums, Err(error)))) => {
+                Some(Ok((_, Err(error)))) => {
                     let partition = partition.id;
-                    tracing::warn!(%partition, %error, "a first credit limit omits today's trades before the upgrade");
-                    TradeSums { position: end_position, ..sums }
+                    tracing::warn!(%partition, %error, "a first credit limit grants nothing until the day ends, because the trades before the upgrade cannot be read");
+                    return Self::Failed;
                 }
                 Some(Err(_)) => return Self::Idle,
             },
             Self::Paused(sums) => sums,
+            Self::Failed => return Self::Failed,
             Self::Idle | Self::ReadingDate(_) => TradeSums::default(),
         };
         if sums.position >= end_position {
             propose_command(partition, sums.create_command(start_index));
         } else if let Some(history) = partition.capture_history() {
-            return Self::Summing(partition.system.spawn_job(JobQueue::Scan, waker, move || {
-                let result = sums.add_page(&history, day_number, end_position);
+            // The archive directory may hang.
+            let queue =
+                if sums.archived_trades.is_some() { JobQueue::Export } else { JobQueue::Scan };
+            let id = partition.id;
+            return Self::Summing(partition.system.spawn_job(queue, waker, move || {
+                let result = sums.add_page((id, &history), day_number, end_position);
                 (sums, result)
             }));
         }
@@ -111,7 +120,7 @@ fn find_first_date(history: &History) -> Option<BusinessDate> {
 impl TradeSums {
     fn add_page(
         &mut self,
-        history: &History,
+        (partition, history): (PartitionId, &History),
         day_number: u32,
         end_position: u64,
     ) -> Result<(), HistoryError> {
@@ -121,7 +130,16 @@ impl TradeSums {
             after_index: self.position,
             includes_orders: false,
         };
-        let page = history.find_trades(query)?;
+        let page = match &mut self.archived_trades {
+            Some(reader) => reader.find_trades((partition, history), query)?,
+            None => match history.find_trades(query) {
+                Err(HistoryError::Expired(_)) if history.has_archive_directory() => {
+                    self.archived_trades = Some(Box::default());
+                    return Ok(());
+                }
+                result => result?,
+            },
+        };
         for side in page.sides.iter().take_while(|side| side.position <= end_position) {
             if let ReportKind::Executed { price, quantity, .. } = side.execution.report.kind {
                 let scope =

@@ -89,6 +89,7 @@ pub fn create_trace_view(trace: &OrderTrace) -> TraceView {
             .map(|number| format!("{}-{number}", trace.symbol)),
         state: trace.get_state(),
         is_carried: trace.is_carried,
+        carried_reference: trace.carried_reference,
         events: trace.reports.iter().map(describe_event).collect(),
     }
 }

@@ -69,11 +69,14 @@ fn uses_freed_credit_only_after_it_has_covered_the_deficit_of_a_lower_limit() {
 
 #[test]
 fn counts_the_earlier_trades_of_the_day_against_a_first_limit() {
-    for is_upgraded in [false, true] {
+    for (is_upgraded, is_cut) in [(false, false), (true, false), (true, true)] {
         let remove_limit = |plan: &mut Plan| {
             adjust_plan(plan);
             plan.protection.risk_limits.max_traded_notional = 0;
             plan.new_release_percent = is_upgraded.then_some(100);
+            if is_cut {
+                (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(0));
+            }
         };
         let violations = find_violations(0, remove_limit, |simulation, _| {
             for side in [Side::Buy, Side::Sell] {
@@ -82,6 +85,11 @@ fn counts_the_earlier_trades_of_the_day_against_a_first_limit() {
                     0,
                     create_order(simulation.now, side, 10 * UNIT_QUANTITY),
                 )?;
+            }
+            if is_cut {
+                let request = lotus_partition::MarketRequest::CutJournal { cut_count: 0 };
+                crate::tests::trading_day::execute_request(simulation, request)?;
+                simulation.run_for(5 * crate::random::SECOND)?;
             }
             simulation.complete_upgrade()?;
 
