@@ -444,6 +444,10 @@ impl SimulatedNode {
 
     /// Makes the disk fail after `operation_count` operations or, with `None`, not fail.
     pub fn set_disk_failure(&mut self, operation_count: Option<u64>) {
+        if let Some(incarnation) = &mut self.incarnation {
+            // Another shard can get the error while the first is paused for the whole fault.
+            incarnation.has_seen_disk_fault |= self.disk.files.has_failed();
+        }
         self.is_disk_failing = operation_count.is_some();
         // A failure of the archive directory does not stop a node.
         self.disk.files.set_failing_directory(crate::plan::DATA_DIRECTORY.as_ref());
