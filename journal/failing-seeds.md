@@ -12,3 +12,10 @@ while it refused or voided half of its requests. The replicas did what they must
 
 Real batches have up to 8 MiB, so the disk's bandwidth limits them and not the number of jobs. The random plans now enlarge the batch with the latency of jobs and the number of groups,
 as they already did for the chunks of a catch-up. The ratio of the backlog to the batch and every check are unchanged.
+
+## Seed 700043: the checker took a refused login for a connection
+
+It reported a cancel on disconnect 43 ms after an attach, with a grace period of 300 ms. The cancel was right: the session's last connection had ended 2.9 s earlier, and its gateway, cut off and then paused,
+logged that login's attach only on its return. The checker allows for such a late attach by counting from when the client went offline. But the client had meanwhile sent another login to the paused gateway,
+which refused it on resuming, and that socket's close counted as the start. A refused login is never attached, so it no longer interrupts the interval. A login without an answer still does.
+The test is `continues_an_interval_only_across_a_refused_login`.

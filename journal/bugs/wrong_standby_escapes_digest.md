@@ -23,5 +23,6 @@ Status: fixed from cluster version 5, apart from the limits below
   - A difference that arises in a serving leader makes the standbys stop, because members have seen its output. That stop is not stored.
 - **The first attempt,** in commit `d84090f1`, served during the vote, let the leader win a lasting tie, and rebuilt both replicas at the first objection. Two tests failed with it, because its frames change the simulator's random choices.
   One had met [another bug](order_after_failover_waits_for_fence.md). Rebuilding only the leader would be worse than no vote: if the standby is the wrong one, it then leads unchecked.
-- **Tests** in `crates/lotus-sim/src/tests/ledger_failures.rs`: `sends_no_report_from_a_new_leader_with_other_output`, `sends_no_report_from_a_wrong_leader_whose_standby_has_applied_more`,
+- **Tests** in `crates/lotus-sim/src/tests/ledger_failures.rs`: `sends_no_report_from_a_new_leader_with_other_output`, `sends_no_report_from_a_wrong_survivor_that_has_missed_a_commit_notice`,
   `repairs_whichever_of_two_survivors_has_other_output_at_an_election`, `waits_with_a_lasting_difference_until_the_old_leader_returns_to_vote` and `keeps_its_leader_beside_a_returning_standby_with_other_output`.
+  In all of them the vote precedes the first commit, so none fails without the wait for it, or without the second query.

@@ -356,9 +356,14 @@ impl Member {
         let is_violation = match &event {
             SessionEvent::LoggedIn { partition_count, .. } => {
                 self.last_accepted.resize(usize::from(*partition_count), None);
+                self.driver.offline_times.handle_login();
                 false
             }
-            SessionEvent::Disconnected { reason, .. } => super::is_protocol_violation(reason),
+            SessionEvent::Disconnected { gateway, reason, .. } => {
+                let has_logout = matches!(reason, lotus_client::DisconnectReason::Logout { .. });
+                self.driver.offline_times.handle_disconnect(super::get_host(*gateway), has_logout);
+                super::is_protocol_violation(reason)
+            }
             SessionEvent::Stopped(reason) => {
                 self.driver.machine.connect(context.now);
                 super::is_protocol_violation(reason)

@@ -4,6 +4,7 @@
 
 mod drop_copy;
 mod member;
+mod offline;
 mod quoter;
 mod receivers;
 mod subscriber;
@@ -50,8 +51,7 @@ struct Driver<M> {
     lost_connections: Vec<ConnectionId>,
     /// When the last close arrived, since [`take_offline_intervals`](Self::take_offline_intervals).
     close_time: Option<u64>,
-    /// Each host that has had a connection, and since when the client is offline there.
-    offline_times: BTreeMap<HostIndex, Option<u64>>,
+    offline_times: offline::OfflineTimes,
 }
 
 impl<M: StateMachine> Driver<M> {
@@ -63,26 +63,20 @@ impl<M: StateMachine> Driver<M> {
             connections: BTreeMap::new(),
             lost_connections: Vec::new(),
             close_time: None,
-            offline_times: BTreeMap::new(),
+            offline_times: Default::default(),
         }
     }
 
     /// Returns the intervals that end at `now`, in which the client was not logged in anywhere and
-    /// had no connection to the given host.
+    /// had no connection to the given host, other than one that was refused.
     fn take_offline_intervals(
         &mut self,
         is_logged_in: bool,
         now: u64,
     ) -> Vec<(HostIndex, Range<u64>)> {
-        let (start_time, mut intervals) = (self.close_time.take().unwrap_or(now), Vec::new());
-        for (&host, time) in &mut self.offline_times {
-            if is_logged_in || self.connections.values().any(|other| other.remote_host == host) {
-                intervals.extend(time.take().map(|time| (host, time..now)));
-            } else {
-                time.get_or_insert(start_time);
-            }
-        }
-        intervals
+        let start_time = self.close_time.take().unwrap_or(now);
+        let is_connected = |host| self.connections.values().any(|it| it.remote_host == host);
+        self.offline_times.take_intervals(is_logged_in, is_connected, [start_time, now])
     }
 
     /// Forgets the connections, because the client continues in another network.
@@ -129,7 +123,7 @@ impl<M: StateMachine> Driver<M> {
         machine.drain_commands(|command| match command {
             Command::Connect(id, address) => {
                 let remote_host = get_host(address);
-                offline_times.entry(remote_host).or_default();
+                offline_times.add_host(remote_host);
                 let endpoint = network.connect(*host, address, now);
                 connections.insert(
                     id,

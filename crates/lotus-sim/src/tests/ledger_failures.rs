@@ -250,7 +250,7 @@ fn sends_no_report_from_a_new_leader_with_other_output() {
 }
 
 #[test]
-fn sends_no_report_from_a_wrong_leader_whose_standby_has_applied_more() {
+fn sends_no_report_from_a_wrong_survivor_that_has_missed_a_commit_notice() {
     run_with_wrong_successor(|simulation, Roles { leader, successor, third }| {
         send_action_and_wait(simulation, create_order(2, Side::Buy, 10), MILLISECOND / 2)?;
         // The successor has the entry, and does not learn of its commit.
