@@ -121,7 +121,9 @@ impl Simulation {
                     journals.replay_committed_prefix(partition, |record| records.push(record));
                 // The history ends at a poisoned command whose skip record was lost or never written.
                 let is_expected = |error: &AuditError| {
-                    self.has_poisoned_commands && error.to_string().contains("the book failed on")
+                    self.has_poisoned_commands
+                        && (matches!(error, AuditError::AwaitingSkip { .. })
+                            || error.to_string().contains("the book failed on"))
                 };
                 for result in [verification, replay] {
                     result
