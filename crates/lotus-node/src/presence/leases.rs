@@ -20,7 +20,7 @@ pub(super) struct SessionLeases {
     check_time: Option<Milliseconds>,
     /// The epoch of a login that waits for its first attach, and when that announcement expires.
     waiting_login: (u64, Milliseconds),
-    /// The epoch of the login that has first deferred the cancel after the effective lease.
+    /// The epoch of the login that has first deferred the cancel since the effective lease was extended.
     deferring_epoch: Option<u64>,
 }
 
@@ -53,7 +53,7 @@ impl SessionLeases {
 
     fn merge_lease(&mut self, mut lease: Lease) {
         self.highest_epoch = self.highest_epoch.max(Some(lease.login.epoch));
-        let previous = self.get_effective_lease().map(|lease| (lease.login, lease.state));
+        let previous = self.get_effective_lease().map(|lease| lease.get_expiry());
         let mut slots = self.leases.iter_mut();
         if let Some(known) = slots.find_map(|slot| slot.take_if(|known| known.login == lease.login))
         {
@@ -71,7 +71,7 @@ impl SessionLeases {
         let mut all = [self.leases[0], self.leases[1], added];
         all.sort_by_key(|slot| slot.map(|lease| (lease.login.epoch, lease.start_time)));
         all[..2].sort_by_key(|slot| slot.map(|lease| lease.start_time));
-        if all[2].map(|lease| (lease.login, lease.state)) != previous {
+        if all[2].map(|lease| lease.get_expiry()) > previous {
             self.deferring_epoch = None;
         }
         self.leases = [all[2], all[1]];
@@ -255,6 +255,23 @@ mod tests {
             let rows = [(5, Closed, 0, 10), (epoch, Connected, 5, 20), (epoch, Refused, 6, 20)];
             assert_eq!(compute_expiry(&rows), 10);
         }
+    }
+
+    #[test]
+    fn counts_a_later_waiting_login_only_after_a_renewal_of_the_lease() {
+        let (mut leases, session) = (Leases::default(), SessionId(1));
+        let lease = create_lease((1, Connected, 0, 10));
+        let defer_for = |leases: &mut Leases, epoch, time| {
+            leases.merge_waiting_login(session, epoch, time);
+            leases.defer_cancel(session, lease.login, time)
+        };
+        leases.merge_lease(session, lease);
+        assert!(defer_for(&mut leases, 2, 2000));
+        assert!(!defer_for(&mut leases, 3, 4000));
+
+        leases.merge_lease(session, Lease { start_time: 5000, ..lease });
+
+        assert!(defer_for(&mut leases, 4, 7000));
     }
 
     #[test]
