@@ -9,3 +9,13 @@ Status: open
 - **Test.** The known-issue script `itch_break_resets_last_price.py`.
 - **Also rejected.** A trade of no shares at the last price after the new `Q` is a trade that never happened, and as a `Q` it would replace the auction's price. Breaking the last trade and sending it again changes the
   match number of a trade that stands. The native feed has no such correction.
+
+## No fix exists for readers that expect one `Q`
+
+Take two readers of the same bytes: one sums the printable trades that no `B` has named, and one shows the last printable trade's price. `B` is the only message that lowers a volume, and it removes a whole `Q`.
+So the first reader needs a new print of the rest at the auction's price, and the second then needs a later print at the last price. That print has shares or not:
+
+- With shares, the first reader counts them twice, unless a `B` removes the trade that stands. Under its old match number a reader that remembers broken numbers drops it again, and under a new one the member's report no longer matches.
+- Without shares, it is a trade that never happened.
+
+A venue that printed each auction trade by itself would need no correction, but cannot know at the uncross whether one will be broken. That changes every auction for the readers of 0.4.0, whose manual promises one `Q` and its replacement.

@@ -6,7 +6,7 @@ Status: narrowed
 - **Symptom.** `XYZ 270922C03800500` and `XYZ 270319P01229500` have one key. If the first is listed, the second cannot be, and an order for the second entered the book of the first. A product of 10,000 series has such a pair with a probability of 1 in 22,000.
 - **Cause.** A request carries only the eight-byte key. The product's hash takes 22 of its bits, which leaves 40 for the name.
 - **Fix of the wrong book.** Before a connection's first request for a long name, the libraries send `NameRequest` with an appended hash of the whole name. If the node knows another name for the key, the gateway replaces the key with an unlisted one.
-  The request follows without a round trip, and a gateway of 0.4.0 ignores the field. FIX already compared the name. Python now also refuses a second name for a key, as Rust did.
+  The request follows without a round trip, and a gateway of 0.4.0 ignores the field. FIX already compared the name. A Rust process still accepts only one name for a key. Python states a colliding name before each request, and shows the venue's: refusing the second name there let a mistyped one block the listed one.
 - **Rejected.** The hash in every request would lengthen ordinary orders. Waiting for the answer would delay the first order in each series, and cancels behind it.
 - **Cost.** One message each way for each long name and session, and one branch for each request in the gateway.
 - **What remains.** The second name cannot be listed: clients compute keys without a directory, so no fix keeps protocol 3 ([other keys](../instrument-names.md)). A client that states no name, or a gateway that has yet to learn of the listing, still reaches the first book.

@@ -549,4 +549,8 @@ async def test_keeps_an_unlisted_name_out_of_the_book_of_a_name_with_the_same_ke
         assert {it.reason for it in result.rejections} == {RejectReason.UNKNOWN_SYMBOL}
         assert await session.fetch_open_orders() == []
         with pytest.raises(ValueError, match="same key"):
-            await session.cancel_order(listed_name, Side.BUY, 1)
+            await session.send_quotes([entry, replace(entry, symbol=listed_name)])
+        for symbol in [listed_name, name] * 2:
+            while isinstance(outcome := await session.cancel_order(symbol, Side.BUY, 1), Refused):
+                await asyncio.sleep(0.01)
+            assert getattr(outcome, "symbol", None) == (None if symbol == name else listed_name)

@@ -8,11 +8,18 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 
 from .codec import Message
 from .messages import InstrumentName, NameRequest
-from .symbols import compute_hash, decode_symbol, encode_symbol, is_key_text, is_long_name
+from .symbols import (
+    colliding_names,
+    compute_hash,
+    decode_symbol,
+    encode_symbol,
+    is_key_text,
+    is_long_name,
+    record_listed_name,
+)
 
 # A node without a name may have been lagging, so the request is repeated after this many seconds.
 _EMPTY_ANSWER_LIFETIME = 1.0
@@ -32,11 +39,16 @@ class NameResolver:
 
     def take_statements(self, symbols: Iterable[str]) -> list[NameRequest]:
         """Returns the messages that must precede a request for `symbols`."""
-        requests = []
-        for name in dict.fromkeys(filter(is_long_name, symbols)):
-            if name not in self.confirmed_names and name not in self._stated_names:
-                encode_symbol(name)  # This fails for an invalid one before any is recorded.
-                requests.append(NameRequest(symbol=name, name_hash=compute_hash(name.encode())))
+        requests = [
+            NameRequest(symbol=name, name_hash=compute_hash(name.encode()))
+            for name in dict.fromkeys(filter(is_long_name, symbols))
+            # The gateway keeps only the last statement for a key.
+            if name in colliding_names
+            or not (name in self.confirmed_names or name in self._stated_names)
+        ]
+        # This detects a collision, and fails for an invalid name before any is recorded.
+        for request in requests:
+            encode_symbol(request.symbol)
         self._stated_names.update(request.symbol for request in requests)
         return requests
 
@@ -48,10 +60,8 @@ class NameResolver:
         """Takes `message` if it is an answer or must wait for one. Returns whether it did."""
         symbol = getattr(message, "symbol", "")
         if isinstance(message, InstrumentName):
-            # This remembers it, unless the application means another name by its key.
-            with suppress(ValueError):
-                encode_symbol(message.name)
-                self.confirmed_names.add(message.name)
+            record_listed_name(message.name)
+            self.confirmed_names.add(message.name)
             key_text = f"#{encode_symbol(symbol).hex()}"
             self._expiry_times[key_text] = time.monotonic() + _EMPTY_ANSWER_LIFETIME
             return True

@@ -40,6 +40,7 @@ from .messages import (
     TimeInForce,
 )
 from .quotes import QuoteResult, split_entries
+from .symbols import check_distinct_keys
 
 _EPOCH_ORDINAL = datetime.date(1970, 1, 1).toordinal()
 
@@ -201,8 +202,10 @@ class Session(FailoverSession):
         # An invalid value fails the call before any part is sent, and no part spends its lifetime
         # waiting for the encoding of the others.
         parts = list(map(EncodedEntries, split_entries(entries, self._ledger.get_partition)))
+        symbols = [entry.symbol for part in parts for entry in part]
+        check_distinct_keys(symbols)
         if self._connection is not None:
-            self._connection.state_names(entry.symbol for part in parts for entry in part)
+            self._connection.state_names(symbols)
         requests = self._submit_batch(MassQuote, [{"entries": part} for part in parts])
         return await asyncio.gather(*map(self._receive_quote_result, parts, requests))
 

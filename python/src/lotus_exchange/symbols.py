@@ -1,12 +1,15 @@
 """Converts between the names of instruments and their eight-byte keys."""
 
 import re
+from collections.abc import Iterable
 
 _KEY_LENGTH = 8
 _LONG_NAME = re.compile(r"[A-Za-z0-9][-A-Za-z0-9 !#$%&()*+./:=^_~]{8,31}(?<! )")
 _KEY_TEXT = re.compile(r"#[89a-f][0-9a-f]{15}")
-# A key is a hash of its name, so an entry is true in every venue.
+# Of two names with one key, it has the venue's, or else the first.
 _long_names: dict[bytes, str] = {}
+colliding_names: set[str] = set()
+"""The long names whose key this process has also computed from another."""
 
 
 def compute_hash(data: bytes) -> int:
@@ -29,8 +32,22 @@ def encode_symbol(symbol: str) -> bytes:
     number = name_hash & ~0xFFFFFF | product_hash & 0xFFFF3F | 0x80
     key = number.to_bytes(_KEY_LENGTH, "little")
     if (known_name := _long_names.setdefault(key, symbol)) != symbol:
-        raise ValueError(f"{symbol!r} has the same key as {known_name!r}")
+        colliding_names.update((known_name, symbol))
     return key
+
+
+def record_listed_name(name: str) -> None:
+    """Makes `decode_symbol` return `name`, which the venue has sent, for its key."""
+    if is_long_name(name):
+        _long_names[encode_symbol(name)] = name
+
+
+def check_distinct_keys(symbols: Iterable[str]) -> None:
+    """Raises `ValueError` if two different `symbols` that were encoded have the same key."""
+    names: dict[bytes, str] = {}
+    for name in colliding_names.intersection(symbols) if colliding_names else ():
+        if (other_name := names.setdefault(encode_symbol(name), name)) != name:
+            raise ValueError(f"{name!r} has the same key as {other_name!r}")
 
 
 def decode_symbol(key: bytes) -> str:
