@@ -38,6 +38,8 @@ pub(crate) struct RiskModel {
     raised_scopes: BTreeSet<RiskScope>,
     /// The auction price at each order that the current uncross has canceled.
     uncovered_prices: Vec<Option<Price>>,
+    /// The scopes that have lacked the credit for one of those orders.
+    uncovered_scopes: BTreeSet<RiskScope>,
     initial_share: u64,
     needs_synchronization: bool,
     /// Whether the last synchronization may still cancel orders.
@@ -323,6 +325,7 @@ impl JournalModel {
         }
         let BookControl::CancelUncovered(session, order_id) = control else {
             self.risk.uncovered_prices.clear();
+            self.risk.uncovered_scopes.clear();
             self.risk.is_finishing_synchronization = false;
             return false;
         };
@@ -346,18 +349,22 @@ impl JournalModel {
         let Some(price) = price.filter(|&it| it > self.risk.get_price(symbol, &order)) else {
             return true;
         };
-        let is_uncovered = |scope| {
+        let is_uncovered = |&scope: &RiskScope| {
             let orders = orders.iter().filter(|it| self.iterate_scopes(it).any(|it| it == scope));
             let orders = orders.filter(|it| it.side == Side::Sell || it.price.0 == 0);
             let added_values = orders.map(|order| {
                 let increase = price.0.saturating_sub(self.risk.get_price(symbol, order).0);
                 compute_value(Price(increase), order.open_quantity)
             });
-            // After four rises of the price, an uncross cancels without summing.
-            self.risk.uncovered_prices.len() > 4 && self.get_grant(scope).is_some()
-                || self.exceeds_grant(scope, added_values.sum())
+            self.exceeds_grant(scope, added_values.sum())
         };
-        !self.iterate_scopes(&order).any(is_uncovered)
+        // After four rises of the price, a scope that has lost an order loses the others without a sum.
+        let rise_count = self.risk.uncovered_prices.windows(2).filter(|it| it[1] > it[0]).count();
+        let scopes = Vec::from_iter(self.iterate_scopes(&order).filter(|scope| {
+            is_uncovered(scope) || rise_count >= 4 && self.risk.uncovered_scopes.contains(scope)
+        }));
+        self.risk.uncovered_scopes.extend(&scopes);
+        scopes.is_empty()
     }
 
     pub(crate) fn get_risk_state(&self, scope: RiskScope) -> RiskState {

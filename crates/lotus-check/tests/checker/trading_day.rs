@@ -186,8 +186,12 @@ fn detects_any_cancel_of_an_offer_by_an_uncross_of_rules_version_4() {
 
 #[test]
 fn detects_an_auction_sale_above_the_credit_limit_and_a_needless_cancel() {
-    let open_market = |max_traded_notional, is_canceled| {
+    let open_market = |max_traded_notional, order_count, canceled_count| {
         let mut history = create_auction(10_000, 0);
+        for id in 2..=order_count {
+            history.submit_request(MAKER, create_order(id, Side::Buy, 10_000, 10));
+            history.submit_request(TAKER, create_order(id, Side::Sell, 100, 10));
+        }
         let limits = RiskLimits { max_traded_notional, ..RiskLimits::default() };
         let (firm, policy) = (FirmId(TAKER.0), DisconnectPolicy::default());
         let events = [
@@ -198,14 +202,17 @@ fn detects_an_auction_sale_above_the_credit_limit_and_a_needless_cancel() {
         history.journal.push(JournalRecord::RulesVersion(4));
         history.journal.extend(events.map(|event| JournalRecord::Protection(LOG_TIME, event)));
         history.journal.push(JournalRecord::MarketPhase(LOG_TIME, Continuous));
-        if is_canceled {
-            history.apply_control(BookControl::CancelUncovered(TAKER, OrderId(1)));
+        for id in 1..=canceled_count {
+            history.apply_control(BookControl::CancelUncovered(TAKER, OrderId(id)));
         }
         history.apply_control(BookControl::SetPhase(Continuous));
         history
     };
-    open_market(50, false).assert_correct();
-    open_market(49, true).assert_correct();
-    open_market(49, false).assert_violation("trades exceed the credit");
-    open_market(50, true).assert_violation("the credit covers the order");
+    open_market(50, 1, 0).assert_correct();
+    open_market(49, 1, 1).assert_correct();
+    open_market(49, 1, 0).assert_violation("trades exceed the credit");
+    open_market(50, 1, 1).assert_violation("the credit covers the order");
+    // No cancel raises the price, so their number excuses none.
+    open_market(20, 6, 4).assert_correct();
+    open_market(20, 6, 5).assert_violation("the credit covers the order");
 }
