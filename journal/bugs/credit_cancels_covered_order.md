@@ -11,5 +11,5 @@
   - The leader could refuse a mass quote once, until a round of requests has shown what credit exists. The maker's old quotes in up to 256 instruments would then rest for two more commits, at prices that it has
     tried to change. A rejected side is removed at once, which costs it less.
 - **Stops and auction orders** are [still canceled](credit_cancels_covered_stop.md).
-- **Test.** `marks_the_rejection_of_a_quote_that_a_transfer_can_cover_from_rules_version_5` in `lotus-ledger`, and the round trip in `lotus-protocol`. The checker allows the new reason only for such a side. It also allows the old one there, because a journal lacks the peers' trades.
+- **Test.** `marks_the_rejection_of_a_quote_that_a_transfer_can_cover_from_rules_version_5` in `lotus-ledger`, the round trip in `lotus-protocol`, and `rejects_a_side_within_the_credit_limit_only_as_retryable_and_then_accepts_it` on real processes. The checker allows the new reason only for such a side. It also allows the old one there, because a journal lacks the peers' trades.
   They replace a script that accepted no rejection of a side at all, which only a refusal of the whole mass quote could have passed.

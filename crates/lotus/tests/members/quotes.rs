@@ -245,3 +245,22 @@ fn gives_each_partition_of_one_native_message_the_next_request_id() {
     let create_cancel = |request_id| ClientMessage::QuoteCancel { request_id };
     check_outcomes(&create_cancel, &["*0", "*1", "*2"].map(str::to_owned));
 }
+
+#[test]
+fn rejects_a_side_within_the_credit_limit_only_as_retryable_and_then_accepts_it() {
+    let (venue, [symbol, ..]) = start_venue();
+    venue.run_command("admin set-limits 1 --max-traded-notional 3000", 0);
+    let mut maker = venue.connect_client(1, 0);
+    // Each side exceeds the partition's third of the limit.
+    let entry = create_entry(symbol, ["10", "11"], 120);
+
+    retry_until_ok(|| {
+        let reports = submit_quotes(&mut maker, &[entry]);
+        let reasons = Vec::from_iter(reports.iter().filter_map(|report| match *report {
+            ReportKind::QuoteRejected { reason, .. } => Some(reason),
+            _ => None,
+        }));
+        assert!(reasons.iter().all(|it| *it == RejectReason::InsufficientCredit), "{reasons:?}");
+        reasons.is_empty().then_some(()).ok_or("a side lacks credit")
+    });
+}
