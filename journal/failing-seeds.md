@@ -19,3 +19,7 @@ It reported a cancel on disconnect 43 ms after an attach, with a grace period of
 logged that login's attach only on its return. The checker allows for such a late attach by counting from when the client went offline. But the client had meanwhile sent another login to the paused gateway,
 which refused it on resuming, and that socket's close counted as the start. A refused login is never attached, so it no longer interrupts the interval. A login without an answer still does.
 The test is `continues_an_interval_only_across_a_refused_login`.
+
+## Group seed 18,000,428,573
+
+It fails at `831df28b` too, and is no hang. After an override, a replica copies 616 entries at one for each message and sync, and reaches its floor just as the 5 s for progress end.

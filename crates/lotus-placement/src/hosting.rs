@@ -174,11 +174,14 @@ impl Hosting {
                 (follower.is_caught_up || is_complete) && follower.readiness == Readiness::Ready
             });
             let ready_leader = (status.history.missing_entry_count == 0).then_some(local_node);
+            let is_suspected = |node| self.control.0.peers.is_suspected(node);
+            let is_settled = status.is_settled
+                || (is_moving && awaits_only_new_voters(&status, local_node, is_suspected));
             Some(GroupReport {
                 group: group.get_id().0,
                 term,
                 load: *load,
-                is_settled: status.is_settled,
+                is_settled,
                 ready_nodes: followers.map(|follower| follower.node).chain(ready_leader).collect(),
             })
         };
@@ -197,6 +200,50 @@ impl Hosting {
             disk_level: if is_stalled { DiskLevel::Full } else { self.replicas.get_disk_level() },
             groups: self.groups.values().filter_map(create_group_report).collect(),
             dependent_groups: groups.filter(is_dependent).map(|group| group.get_id().0).collect(),
+        }
+    }
+}
+
+/// Returns whether every member of the group that `leader` leads is a target voter, and one of the
+/// target voters that have yet to join is suspected. The move has then ended as far as it can.
+fn awaits_only_new_voters(
+    status: &GroupStatus,
+    leader: NodeId,
+    is_suspected: impl Fn(NodeId) -> bool,
+) -> bool {
+    let GroupStatus { followers, voters, target_voters, .. } = status;
+    let mut replicas = followers.iter().map(|follower| follower.node).chain([leader]);
+    replicas.all(|node| target_voters.contains(&node))
+        && target_voters.iter().any(|node| !voters.contains(node) && is_suspected(*node))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_replication::FollowerStatus;
+
+    #[test]
+    fn ends_a_move_beside_a_dead_new_voter_only_if_no_retiring_replica_is_a_member() {
+        for (follower_ids, dead_id, expected) in
+            [(&[1, 2][..], 2, true), (&[1, 2], 1, false), (&[1, 2, 3], 2, false)]
+        {
+            let create_follower = |&id| FollowerStatus {
+                node: NodeId(id),
+                matched_index: 0,
+                lag: 0,
+                is_caught_up: true,
+                readiness: Readiness::Ready,
+            };
+            let status = GroupStatus {
+                voters: [0, 1].map(NodeId).into(),
+                target_voters: [0, 1, 2].map(NodeId).into(),
+                followers: follower_ids.iter().map(create_follower).collect(),
+                ..GroupStatus::default()
+            };
+
+            let actual = awaits_only_new_voters(&status, NodeId(0), |node| node.0 == dead_id);
+
+            assert_eq!(actual, expected, "{follower_ids:?}, node {dead_id} is dead");
         }
     }
 }

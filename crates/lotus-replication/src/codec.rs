@@ -175,6 +175,8 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::EvidenceEnd { .. }
         | Message::LineageRequest
         | Message::Lineage(_)
+        | Message::HeldIdsRequest
+        | Message::HeldIds { .. }
         | Message::RetentionBoundaryRequest
         | Message::RetentionBoundary { .. }
         | Message::ReadPending { .. }

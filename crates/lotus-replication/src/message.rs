@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use lotus_journal::{Configuration, Entry, LogPosition, TermTable};
 use lotus_transport::NodeSet;
+use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Readiness;
@@ -98,6 +99,13 @@ pub(super) enum Message {
     /// The committed first entries of the group's recent terms, for the receiver's node to remember.
     /// If the sender has a replica, the second field is the term of its last committed entry.
     TermStarts(Vec<crate::TermStart>, Option<u64>),
+    /// The sender skips entries, and some voter cannot confirm the id of its own lineage.
+    HeldIdsRequest,
+    /// The ids that the sender holds with a log that reaches `commit`.
+    HeldIds {
+        commit: LogPosition,
+        ids: Vec<(NodeId, u64)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,8 +83,9 @@ pub struct HistoryStatus {
     pub lost_entry_count: u64,
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
-    /// Whether it recovered as a voter with a gap that is still open, unless every other voter has
-    /// a gap too, or a catch-up as a voter has left one that a reachable, ready voter can fill.
+    /// Whether it recovered as a voter with a gap that a reachable voter may fill, unless every other
+    /// voter has a gap too, or a catch-up as a voter has left one that a reachable, ready voter can fill.
+    /// After an override, also whether it has yet to join fewer than three voters.
     pub is_restoring: bool,
 }
 

@@ -43,6 +43,7 @@ enum Defect {
     SkipSecondRound,
     ExcuseAfterMove,
     KeepLineageInCatchUp,
+    LearnLineageFromHolder,
 }
 
 /// A data directory, and the memory of its machine.
@@ -56,8 +57,17 @@ struct Machine {
     held: [Option<u8>; RESTARTING_COUNT],
     /// For each of those, the last commit index at which the process of that lineage was running.
     confirmed_commits: [u8; RESTARTING_COUNT],
+    /// For each of those, the skipped index up to which another holder must confirm it, or 0.
+    skipped_indexes: [u8; RESTARTING_COUNT],
     /// Whether the node has run on its other machine since this record's last round.
     is_outdated: bool,
+}
+
+impl Machine {
+    /// Returns the lineage of `owner` that it holds, unless that is suspended.
+    fn find_lineage(&self, owner: usize) -> Option<u8> {
+        self.held[owner].filter(|_| self.skipped_indexes[owner] == 0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -186,7 +196,7 @@ impl Group {
             return;
         }
         // An acknowledgement counts even if its sender has since crashed.
-        state.counted_nodes |= 1 << id;
+        state.counted_nodes |= u8::from(configuration.has_voter(id)) << id;
         if configuration.is_quorum(state.counted_nodes) {
             for id in (0..NODE_COUNT).filter(|id| state.counted_nodes >> id & 1 == 1) {
                 state.nodes[id].promised_index = index;
@@ -197,8 +207,12 @@ impl Group {
 
     fn catch_up(&self, state: &mut State, id: usize, index: u8) {
         let machine = state.nodes[id].get_machine_mut();
-        for (held, commit) in machine.held.iter_mut().zip(machine.confirmed_commits) {
-            held.take_if(|_| commit < index && !self.has_defect(Defect::KeepLineageInCatchUp));
+        for owner in 0..RESTARTING_COUNT {
+            let is_confirmed =
+                machine.confirmed_commits[owner] >= index && machine.skipped_indexes[owner] == 0;
+            if !is_confirmed && !self.has_defect(Defect::KeepLineageInCatchUp) {
+                machine.skipped_indexes[owner] = index;
+            }
         }
         machine.index = index - 1;
         self.store_entry(state, id);
@@ -273,7 +287,7 @@ impl Group {
             .take_if(|held| *held != active && !self.has_defect(Defect::KeepOtherLineage));
         (round.answerers, round.index) =
             (round.answerers | 1 << to, round.index.max(answerer.index).max(led_index));
-        if answerer.held[from] == Some(active) {
+        if answerer.find_lineage(from) == Some(active) {
             round.holders |= 1 << to;
             round.holder_index = round.holder_index.max(answerer.index);
         }
@@ -327,13 +341,40 @@ impl Group {
                 let machine = state.nodes[id].get_machine_mut();
                 if may_learn && *machine.held[owner].get_or_insert(active) == active {
                     machine.confirmed_commits[owner] = commit_index;
+                    machine.skipped_indexes[owner] = 0;
                 }
+                self.confirm_through_holders(state, id, owner);
+                let machine = state.nodes[id].get_machine_mut();
                 // Equivalent states must be equal.
+                if machine.held[owner].is_none() {
+                    machine.skipped_indexes[owner] = 0;
+                }
                 if machine.held[owner].is_none()
                     || machine.confirmed_commits[owner] <= machine.index
                 {
                     machine.confirmed_commits[owner] = 0;
                 }
+            }
+        }
+    }
+
+    /// Lets every other holder confirm the lineage of `owner` that node `id` has.
+    fn confirm_through_holders(&self, state: &mut State, id: usize, owner: usize) {
+        for other in (0..NODE_COUNT).filter(|&other| other != id && id != owner) {
+            let holder = *state.nodes[other].get_machine();
+            let are_recovered =
+                [id, other].map(|id| state.nodes[id].phase) == [Phase::Recovered; 2];
+            let Some(lineage) = holder.find_lineage(owner).filter(|_| are_recovered) else {
+                continue;
+            };
+            let commit = holder.index.min(state.commit_index);
+            let machine = state.nodes[id].get_machine_mut();
+            if self.has_defect(Defect::LearnLineageFromHolder) {
+                machine.held[owner].get_or_insert(lineage);
+            }
+            if machine.held[owner] == Some(lineage) && commit >= machine.skipped_indexes[owner] {
+                machine.skipped_indexes[owner] = 0;
+                machine.confirmed_commits[owner] = machine.confirmed_commits[owner].max(commit);
             }
         }
     }
@@ -430,7 +471,9 @@ impl Model for Group {
                 self.resume_without(&mut state, node, round);
             }
             Action::ConfirmLineage(node, owner) => {
-                state.nodes[node].get_machine_mut().held[owner] = Some(state.nodes[owner].active);
+                let active = state.nodes[owner].active;
+                let machine = state.nodes[node].get_machine_mut();
+                (machine.held[owner], machine.skipped_indexes[owner]) = (Some(active), 0);
             }
             Action::Probe { from, to } => self.probe_node(&mut state, from, to),
             Action::Restart { node, machine, index, is_rebooted } => {
@@ -501,6 +544,7 @@ fn finds_a_broken_promise_with_each_defect() {
         SkipSecondRound,
         ExcuseAfterMove,
         KeepLineageInCatchUp,
+        LearnLineageFromHolder,
     ] {
         assert!(find_violation(Some(defect)).is_some(), "{defect:?} breaks no promise");
     }

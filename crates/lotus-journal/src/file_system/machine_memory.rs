@@ -22,9 +22,8 @@ const ROOT: &str = "/dev/shm";
 const LINK_NAME: &str = "data-directory";
 /// Lists the device and inode numbers of the data directory's ancestors on its own file system.
 const ANCESTORS_NAME: &str = "ancestors";
-/// A file of over one page must leave this much space free, for the smaller ones.
+/// A file that grows by over [`MachineMemory::MAX_SMALL_BYTES`] must leave this much space free.
 const RESERVED_BYTES: u64 = 8 << 20;
-const PAGE_BYTES: u64 = 4096;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const OVERLAYFS_MAGIC: u64 = 0x794c_7630;
 
@@ -38,6 +37,9 @@ enum Backing {
 }
 
 impl MachineMemory {
+    /// A file of at most this size can use the space that larger ones leave free.
+    pub const MAX_SMALL_BYTES: u64 = 8192;
+
     /// Returns `word_count` words that last only as long as a handle does.
     pub fn allocate(word_count: usize) -> Self {
         Self::allocate_with_capacity(word_count, word_count)
@@ -241,7 +243,7 @@ pub(super) fn map_file(
 fn map_prefix(file: &fs::File, path: &Path, length: usize) -> io::Result<memmap2::MmapRaw> {
     let old_length = file.metadata()?.len();
     let added_bytes = (length as u64).saturating_sub(old_length);
-    if added_bytes > PAGE_BYTES
+    if added_bytes > MachineMemory::MAX_SMALL_BYTES
         && OsFileSystem.read_available_bytes(path)? < added_bytes + RESERVED_BYTES
     {
         return Err(io::ErrorKind::StorageFull.into());

@@ -43,7 +43,8 @@ pub(crate) struct GroupReport {
     pub term: u64,
     /// The application's units of work per second.
     pub load: u32,
-    /// Whether the group's members are exactly its target voters.
+    /// Whether the group's members are its target voters, or at the end of a move some of them while
+    /// another is down.
     pub is_settled: bool,
     /// The replicas that could lead at once and hold the whole history.
     pub ready_nodes: NodeSet,

@@ -11,7 +11,7 @@
 //! 2. It drops the id before it answers a probe with another, and when an entry gives either of them
 //!    no vote.
 //! 3. A catch-up skips entries. It drops the id too, unless the lineage's process was still running
-//!    after the last of those entries had committed.
+//!    after the last of those entries had committed, or [another holder](confirmation) has them all.
 //!
 //! The first round of another lineage therefore had the answer of one of these holders, or followed
 //! a demotion that one of them has stored. `tests/restart_model.rs` checks this.
@@ -26,6 +26,7 @@
 //! A virtual machine that is reverted with its memory has an old record, which only its [clocks] show.
 
 mod clocks;
+mod confirmation;
 
 use std::collections::BTreeMap;
 use std::slice::SliceIndex;
@@ -41,11 +42,13 @@ use super::core::Core;
 use super::recovery::{detect_data_loss, is_initial_state};
 use super::sent_entries::SentEntries;
 use super::transfer::Transfers;
+use crate::chunk::EncodedEntries;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, ProbeAnswer};
 use crate::options::ReplicaOptions;
 
 pub(crate) use self::clocks::ClockSample;
+pub(super) use self::confirmation::{answer_held_ids_request, handle_held_ids};
 
 /// The index of the id, which is 0 unless the record is valid.
 const ID_WORD: usize = 0;
@@ -68,6 +71,8 @@ const IRREVOCABLE_POSITION_WORD: usize = CLOCK_OFFSET_WORD + 1;
 const FIRST_PEER_CLOCK_WORD: usize = IRREVOCABLE_POSITION_WORD + 2;
 /// The length of a record. Any change but an added word needs another file name.
 pub const RECORD_WORD_COUNT: usize = FIRST_PEER_CLOCK_WORD + 2 * MAX_NODE_COUNT;
+// The buffers of sent entries must not leave a record without space.
+const _: () = assert!(8 * RECORD_WORD_COUNT as u64 <= MachineMemory::MAX_SMALL_BYTES);
 /// With more members, no uncommitted entry can stem from a configuration of three.
 const MAX_IRREVOCABLE_MEMBER_COUNT: usize = 4;
 
@@ -105,7 +110,10 @@ pub(crate) struct Lineage {
     confirmed_nodes: NodeSet,
     /// For some voters, a position that had committed while the process of the held id was running.
     confirmed_commits: BTreeMap<NodeId, LogPosition>,
-    /// Whether a catch-up has asked for those since the last tick.
+    /// The ids that only rule 3 has dropped, and the last index that a catch-up has skipped.
+    suspended_ids: BTreeMap<NodeId, u64>,
+    skipped_index: u64,
+    /// Whether a catch-up has asked for confirmations since the last tick.
     has_requested_commits: bool,
     clock_check: ClockCheck,
     /// Whether an earlier machine may have a record whose id an absent voter holds.
@@ -134,6 +142,8 @@ impl Lineage {
             id: 0,
             confirmed_nodes: NodeSet::default(),
             confirmed_commits: BTreeMap::new(),
+            suspended_ids: BTreeMap::new(),
+            skipped_index: 0,
             has_requested_commits: false,
             clock_check: ClockCheck::default(),
             has_moved: machine.has_moved,
@@ -209,7 +219,7 @@ impl Lineage {
     }
 
     /// Must precede any promise of a replica whose disk may lack an earlier one.
-    pub fn erase_record(&self) {
+    pub fn erase_record(&mut self) {
         self.get_word(ID_WORD).store(0, Release);
         self.drop_held_ids(NodeSet::default());
         self.record_irrevocable_position(LogPosition::default());
@@ -262,11 +272,12 @@ impl Lineage {
         self.get_word(get_peer_word(node)).load(Relaxed)
     }
 
-    fn set_held_id(&self, node: NodeId, id: u64) {
+    fn set_held_id(&mut self, node: NodeId, id: u64) {
+        self.suspended_ids.remove(&node);
         self.get_word(get_peer_word(node)).store(id, Release);
     }
 
-    fn drop_held_ids(&self, kept_nodes: NodeSet) {
+    fn drop_held_ids(&mut self, kept_nodes: NodeSet) {
         let nodes = (0..MAX_NODE_COUNT as u16).map(NodeId);
         nodes.filter(|&node| !kept_nodes.contains(node)).for_each(|node| self.set_held_id(node, 0));
     }
@@ -301,6 +312,21 @@ pub(super) fn record_sent(core: &mut Core, node: NodeId, position: LogPosition) 
     lineage.raise_position(get_peer_word(node) + 1, position);
 }
 
+/// Must precede the job that archives `entries`, which can replace uncommitted ones of a later term.
+pub(super) fn prepare_catch_up_append(core: &Core, entries: &EncodedEntries) {
+    let log = core.raft.get_log();
+    let commit = log.get_commit_position();
+    if log.get_last_position().term > commit.term {
+        let entries = entries.decode_pieces().map_while(Result::ok).flatten();
+        let mut positions = entries.map(|entry| entry.get_position());
+        if let Some(position) =
+            positions.find(|it| it.index > commit.index && !log.contains_position(*it))
+        {
+            core.lineage.limit_position(position);
+        }
+    }
+}
+
 #[inline]
 fn get_peer_word(node: NodeId) -> usize {
     FIRST_PEER_WORD + PEER_WORD_COUNT * node.get_index()
@@ -318,13 +344,16 @@ fn drop_ids_of_former_voters(core: &mut Core) {
 /// Returns the voters whose ids rules 2 and 3 allow.
 fn select_holdable_voters(core: &Core, transfers: &Transfers) -> NodeSet {
     let Some(index) = transfers.find_bypassed_index() else { return core.continuous_voters };
-    let is_confirmed = |commit: &LogPosition| {
-        commit.index >= index
-            && get_fork_count(commit.term) == get_fork_count(core.raft.get_term())
-            && !core.raft.get_log().is_fork_uncommitted()
-    };
-    let commits = core.lineage.confirmed_commits.iter().filter(|(_, commit)| is_confirmed(commit));
+    let commits = core.lineage.confirmed_commits.iter();
+    let commits = commits.filter(|&(_, &commit)| covers_index(core, commit, index));
     core.continuous_voters & commits.map(|(node, _)| *node).collect()
+}
+
+/// Returns whether `commit` belongs to this replica's history, and is at least at `index`.
+fn covers_index(core: &Core, commit: LogPosition, index: u64) -> bool {
+    commit.index >= index
+        && get_fork_count(commit.term) == get_fork_count(core.raft.get_term())
+        && !core.raft.get_log().is_fork_uncommitted()
 }
 
 fn may_hold_ids(core: &Core) -> bool {
@@ -335,8 +364,8 @@ fn may_hold_ids(core: &Core) -> bool {
 pub(super) fn advance_lineage(core: &mut Core, transfers: &Transfers) {
     drop_ids_of_former_voters(core);
     let voters = select_holdable_voters(core, transfers);
-    if voters != core.continuous_voters {
-        core.lineage.drop_held_ids(voters);
+    if let Some(index) = transfers.find_bypassed_index() {
+        core.lineage.suspend_ids(core.continuous_voters - voters, index);
     }
     if !may_hold_ids(core) {
         return;
@@ -349,9 +378,13 @@ pub(super) fn advance_lineage(core: &mut Core, transfers: &Transfers) {
             core.env.send(node, Message::LineageRequest);
         }
     }
-    if transfers.is_catching_up()
+    if (transfers.is_catching_up() || !core.lineage.suspended_ids.is_empty())
         && !std::mem::replace(&mut core.lineage.has_requested_commits, true)
     {
+        confirmation::request_held_ids(core, available_nodes);
+        if !transfers.is_catching_up() {
+            return;
+        }
         let (nonce, lineage_id) = (core.env.create_nonce(), core.lineage.id);
         for node in (core.continuous_voters & available_nodes).iter() {
             core.env.send(node, Message::Probe { nonce, lineage_id, is_blocked: false });
@@ -379,7 +412,7 @@ pub(super) fn handle_lineage(core: &mut Core, from: NodeId, id: u64, transfers: 
 pub(super) fn check_probe(core: &mut Core, node: NodeId, id: u64) -> bool {
     drop_ids_of_former_voters(core);
     let is_held = id != 0 && core.lineage.get_held_id(node) == id;
-    if !is_held {
+    if !is_held && core.lineage.suspended_ids.get(&node) != Some(&id) {
         core.lineage.set_held_id(node, 0);
     }
     is_held

@@ -189,6 +189,10 @@ impl Consensus {
             Message::Lineage(id) => {
                 lineage::handle_lineage(&mut self.core, from, id, &self.transfers)
             }
+            Message::HeldIdsRequest => lineage::answer_held_ids_request(&mut self.core, from),
+            Message::HeldIds { commit, ids } => {
+                lineage::handle_held_ids(&mut self.core, &self.transfers, commit, &ids)
+            }
             Message::RetentionBoundaryRequest => {
                 if let Some(index) = self.transfers.get_retention_boundary(&self.core) {
                     let term = self.get_log().get_commit_position().term;

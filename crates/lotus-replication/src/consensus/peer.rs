@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use lotus_runtime::Time;
-use lotus_transport::{LinkSpeed, NodeSet};
+use lotus_transport::{LinkSpeed, NodeSet, REPLICATION_FACTOR};
 use lotus_types::NodeId;
 
 use super::environment::Environment;
@@ -368,6 +368,13 @@ impl Peers {
 
     pub fn is_voter(&self) -> bool {
         self.voters.contains(self.local_node)
+    }
+
+    /// Returns whether this target voter is absent from `voters`, which are too few to survive a failure.
+    /// Unlike a replica that healing or growth adds, it then stands in for a lost copy.
+    pub fn is_own_vote_missing(&self, voters: NodeSet) -> bool {
+        (self.target_set - voters).contains(self.local_node)
+            && voters.len() < self.target_set.len().min(REPLICATION_FACTOR)
     }
 
     pub fn broadcast(&self, env: &mut Environment, message: &Message) {

@@ -247,8 +247,10 @@ impl Recovery {
         if was_initial {
             self.marker_write = covering_write;
         }
-        let is_voter = summary.configuration.get_voters().contains(core.env.node);
-        core.gate.set_floor(Floor { position, holder, nonce: round.nonce, is_voter });
+        let voters = summary.configuration.get_voters();
+        let is_voter = voters.contains(core.env.node);
+        let is_required = is_voter || core.peers.is_own_vote_missing(voters);
+        core.gate.set_floor(Floor { position, holder, nonce: round.nonce, is_voter, is_required });
         self.copier.cancel();
         if is_first_round {
             core.peers.broadcast(&mut core.env, &Message::Resync);
@@ -293,8 +295,8 @@ impl Recovery {
         }
         // After a restart of the replica process, its first write replaces `marker_write`.
         if is_current && core.persistence.is_durable(self.marker_write.max(1)) {
-            let is_voter = core.gate.get_floor().is_some_and(|floor| floor.is_voter);
-            transfers.backfill.set_restoring(is_voter || self.was_blocked_voter);
+            let is_required = core.gate.get_floor().is_some_and(|floor| floor.is_required);
+            transfers.backfill.set_restoring(is_required || self.was_blocked_voter);
             self.end_recovery(core);
             core.raft.get_log_mut().is_tail_verified = true;
             // The vote stays spent, and tells an override that this replica was a standby.

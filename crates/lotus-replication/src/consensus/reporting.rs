@@ -92,16 +92,23 @@ pub fn get_status(
 }
 
 fn is_learner(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
-    let is_round_voter = core.gate.get_floor().map(|floor| floor.is_voter);
+    let is_required = core.gate.get_floor().map(|floor| floor.is_required);
     // No leader tells a removed replica of its removal, so its own log can still make it a voter.
     let has_left =
-        is_round_voter == Some(false) && !core.peers.get_target_set().contains(core.env.node);
+        is_required == Some(false) && !core.peers.get_target_set().contains(core.env.node);
     has_left
         || (!core.peers.is_voter()
             && !core.gate.is_probing()
             && !recovery.was_blocked_voter
             && !transfers.backfill.is_restoring()
-            && is_round_voter != Some(true))
+            && !awaits_vote(core)
+            && is_required != Some(true))
+}
+
+/// Returns whether an override has left too few voters, and this replica has yet to join them.
+fn awaits_vote(core: &Core) -> bool {
+    let configuration = core.raft.get_log().get_committed_configuration();
+    !core.gate.is_recovering() && core.peers.is_own_vote_missing(configuration.get_voters())
 }
 
 fn get_follower_status(core: &Core, peer: &Peer) -> FollowerStatus {
@@ -123,7 +130,7 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
         missing_entry_count: gaps.map(count_entries).sum(),
         lost_entry_count: transfers.backfill.get_lost_gaps().iter().map(count_entries).sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
-        is_restoring: is_restoring(core, transfers),
+        is_restoring: is_restoring(core, transfers) || awaits_vote(core),
     }
 }
 

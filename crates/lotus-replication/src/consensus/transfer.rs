@@ -22,6 +22,7 @@ use lotus_types::NodeId;
 use super::Effect;
 use super::backfill::Backfill;
 use super::core::Core;
+use super::lineage;
 use super::loss::Loss;
 use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::message::{ChunkHeader, Message};
@@ -487,6 +488,7 @@ impl Transfers {
                         catch_up.take_live_percent(last_index.saturating_sub(first_index) + 1);
                     transfer.next_index = last_index + 1;
                     self.max_appended_index = self.max_appended_index.max(last_index);
+                    lineage::prepare_catch_up_append(core, &entries);
                     ArchiveUpdate::Append(entries)
                 } else {
                     (transfer.next_index, transfer.may_skip) = (last_index + 1, false);

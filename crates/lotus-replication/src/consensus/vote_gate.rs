@@ -14,6 +14,8 @@ pub(super) struct Floor {
     pub nonce: u64,
     /// Whether the round's configuration gives this replica a vote.
     pub is_voter: bool,
+    /// Whether it does so, or has too few voters without this replica.
+    pub is_required: bool,
 }
 
 /// Forbids nothing by default.

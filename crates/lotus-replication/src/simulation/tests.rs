@@ -575,6 +575,23 @@ fn is_not_current_with_the_commit_index_of_a_leader_that_has_committed_no_entry_
     assert!(!scenario.0.get_consensus(2).unwrap().is_current(scenario.0.now));
 }
 
+/// Only the majority suspects the leader, which then sends heartbeats until it steps down.
+#[test]
+#[should_panic(expected = "the standby is current")]
+fn known_issue_standby_of_cut_off_leader_stays_current() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
+    scenario.stop_load();
+    (2..5).for_each(|node| scenario.inject(&[SetCut(0, node, true), SetCut(1, node, true)]));
+    scenario.wait_for_leader(2, ELECTION_TIMEOUT / 5);
+    let entry = scenario.propose(2);
+
+    scenario.advance(ELECTION_TIMEOUT * 4 / 5);
+
+    assert!(scenario.is_committed(&entry));
+    let is_current = scenario.0.get_consensus(1).unwrap().is_current(scenario.0.now);
+    assert!(!is_current, "the standby is current");
+}
+
 #[test]
 fn survives_a_second_wipe_while_the_first_replica_backfills() {
     for second_node in [0, 2] {

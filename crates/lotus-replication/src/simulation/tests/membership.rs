@@ -406,6 +406,28 @@ fn rebuilds_group_from_one_survivor_and_excludes_diverged_disks() {
 }
 
 #[test]
+fn is_not_restored_after_an_override_until_it_votes_and_has_the_history() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.advance(20 * ELECTION_TIMEOUT);
+    scenario.stop_load();
+    scenario.inject(&[Crash(0), Crash(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert!(scenario.force_sole_voter(2));
+    scenario.0.is_proposing = true;
+    scenario.advance(ELECTION_TIMEOUT);
+    (0..2).for_each(|node| scenario.0.nodes[node].disk = Default::default());
+    scenario.inject(&[Start(0), Start(1)]);
+
+    scenario.wait_until(50 * ELECTION_TIMEOUT, |world| {
+        let mut statuses = (0..3).map(|node| world.get_consensus(node).unwrap().get_status());
+        statuses.all(|status| status.is_learner || status.is_restored())
+    });
+
+    assert_eq!(scenario.get_status(2).committed_voters.len(), 3);
+    assert_eq!((0..3).try_for_each(|node| scenario.0.check_history(node)), Ok(()));
+}
+
+#[test]
 fn grows_to_five_voters_and_survives_two_failures() {
     let mut scenario = Scenario::start_with_spares(3);
     assert!(scenario.change_voters(&[0, 1, 2, 3, 4]) < 3 * MILLISECOND);

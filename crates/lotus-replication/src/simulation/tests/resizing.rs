@@ -122,3 +122,16 @@ fn keeps_five_voters_while_two_of_the_remaining_three_have_lost_their_disks() {
 
     scenario.finish();
 }
+
+/// Node 3 is needed for the quorum of five, but it holds no id before it has stored its promotion.
+#[test]
+#[should_panic(expected = "timed out")]
+fn known_issue_crash_beside_zone_failure_during_growth_waits() {
+    let mut scenario = Scenario::start_with_version(3, 5);
+    scenario.set_target(&[0, 1, 2, 3, 4]);
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.configurations.len() == 4);
+
+    scenario.inject(&[Stop(0), Kill(2), Kill(3), Crash(1), Crash(4), Start(0), Start(2), Start(3)]);
+
+    scenario.wait_until(10 * ELECTION_TIMEOUT, |world| world.find_leader().is_some());
+}

@@ -575,7 +575,25 @@ fn resumes_after_a_crash_during_the_write_that_ends_an_unused_reservation() {
 
 #[test]
 fn accepts_its_disk_after_entries_of_an_earlier_term_have_replaced_its_last_one() {
-    assert_eq!(run_seed(18_000_019_260, SimulationOptions::default()).err(), None);
+    // A leader's append replaces it in the first, and a catch-up in the second.
+    for seed in [18_000_019_260, 18_000_117_073] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn resumes_with_a_voter_that_has_caught_up_during_its_absence() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.inject(&[Kill(2)]);
+    scenario.advance(20 * ELECTION_TIMEOUT);
+    scenario.inject(&[Kill(1)]);
+    scenario.start_and_await_commits(2);
+    assert!(scenario.0.summary.installed_snapshot_count > 0);
+    scenario.advance(ELECTION_TIMEOUT);
+
+    scenario.inject(&[Crash(0)]);
+
+    scenario.start_and_await_commits(1);
 }
 
 #[test]

@@ -3,13 +3,13 @@
 use crate::commands::UsageError;
 use crate::commands::init::{create_addresses, resolve_host};
 use crate::output::{open_text_output, print_json, print_result};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use lotus_admin::{
     ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, UnconfirmedCommand,
     load_cluster_config,
 };
 use lotus_config::{NodeConfig, Role, get_node_file};
-use lotus_transport::NodeState;
+use lotus_transport::{GroupId, NodeState};
 use lotus_types::NodeId;
 use serde_json::json;
 use std::io::{self, Write};
@@ -327,7 +327,11 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     start_drain(cluster, node)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
     wait_for_moves(cluster, arguments, |status| {
-        check_backfills(status, node).and_then(|()| status.check_drained(node))
+        check_backfills(status, node)?;
+        status.check_drained(node).map_err(|error| match find_blocking_node(status, node) {
+            Some(other) => anyhow!("{error}, and node {other} is down; start or replace that too"),
+            None => error,
+        })
     })?;
     let remark = match is_replaceable {
         true => "",
@@ -400,6 +404,14 @@ fn check_backfills(status: &ClusterStatus, node: NodeId) -> Result<()> {
         ensure!(!is_waiting, "{}{remark}", group.describe_group());
     }
     Ok(())
+}
+
+/// Returns a target voter that is down, in a group in which `node` keeps a retiring replica.
+fn find_blocking_node(status: &ClusterStatus, node: NodeId) -> Option<NodeId> {
+    let retiring_replicas = status.layout.retiring_replicas.iter().filter(|it| it.1 == node);
+    let mut voters =
+        retiring_replicas.flat_map(|&(id, _)| status.layout.placement.get_voters(GroupId(id)));
+    voters.find(|&&voter| status.is_node_down(voter)).copied()
 }
 
 fn print_state(node: u16, state: &str, suffix: &str) -> Result<()> {

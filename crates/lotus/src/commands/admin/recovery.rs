@@ -27,6 +27,8 @@ use std::time::{Duration, Instant};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+const SITE_WAIT: &str = "this site waits for the other site's answer; start that site, or run \
+    `lotus standby resume` if it was not promoted, and repeat this command if it has ended";
 const LOSS_WARNING: &str = "\
 A forced recovery continues from the most recent log among the reachable replicas. Acknowledged
 orders, cancels and trades that are in none of those logs are lost permanently. Each partition starts a
@@ -156,6 +158,7 @@ fn resume_groups(
 ) -> Result<()> {
     // A replica that has a log to copy is forced once, because a repetition would restart its copying.
     let (mut forced, mut paths, start) = (BTreeSet::new(), BTreeSet::new(), Instant::now());
+    let mut has_named_site = false;
     // A sole voter may also need the reference data of nodes that the operator has yet to start.
     let is_pending = |group: &&PartitionSummary| {
         ids.contains(&group.id.0)
@@ -190,6 +193,10 @@ fn resume_groups(
                 }
             }
         }
+        let is_waiting_for_site = status.iterate_answers().any(|(_, it)| it.is_waiting_for_site);
+        if is_waiting_for_site && !std::mem::replace(&mut has_named_site, true) {
+            writeln!(std::io::stderr(), "Waiting: {SITE_WAIT}")?;
+        }
         let is_overdue = start.elapsed() >= arguments.get_timeout();
         // One file lists the requests of all partitions.
         if leaders.len() == groups.len() || is_overdue {
@@ -201,7 +208,7 @@ fn resume_groups(
             "{} has no leader after {} s: {}",
             first.get_name(),
             arguments.timeout_seconds,
-            first.describe_replicas()
+            if is_waiting_for_site { SITE_WAIT.to_owned() } else { first.describe_replicas() }
         );
         std::thread::sleep(POLL_INTERVAL);
     }
