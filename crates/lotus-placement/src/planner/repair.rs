@@ -62,6 +62,7 @@ impl Draft<'_> {
             .min_by_key(|&(source, target)| {
                 (
                     get_health(source),
+                    self.layout.placement.get_node_state(source) == NodeState::Active,
                     self.observation.disk_levels[target.get_index()],
                     get_health(target) != Health::Stable,
                     self.replica_counts[target.get_index()],

@@ -466,6 +466,23 @@ fn keeps_the_control_vote_of_a_dead_or_drained_node_that_keeps_its_partitions() 
 }
 
 #[test]
+fn gives_a_new_node_the_replicas_of_the_dead_node_that_is_draining() {
+    for (drained_node, other_node) in [(3, 0), (0, 3), (2, 0)] {
+        let mut model = Model::new(5, 3);
+        model.replica_count = 5;
+        model.run_for(60);
+        model.down_nodes.extend([drained_node, other_node]);
+        model.run_for(30);
+        model.apply_change(LayoutChange::SetNodeState(NodeId(drained_node), NodeState::Draining));
+        model.add_node(drained_node % 3);
+
+        model.run_for(60);
+
+        assert_eq!(model.layout.iterate_hosted_groups(NodeId(drained_node)).count(), 0);
+    }
+}
+
+#[test]
 fn heals_other_groups_while_two_wait_for_the_history_of_the_dead_node() {
     let mut model = Model::new(3, 3);
     model.down_nodes.insert(0);

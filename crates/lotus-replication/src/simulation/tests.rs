@@ -581,7 +581,14 @@ fn is_not_current_with_the_commit_index_of_a_leader_that_has_committed_no_entry_
 fn known_issue_standby_of_cut_off_leader_stays_current() {
     let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
     scenario.stop_load();
-    (2..5).for_each(|node| scenario.inject(&[SetCut(0, node, true), SetCut(1, node, true)]));
+    scenario.0.parameters.detection_delay = 10 * ELECTION_TIMEOUT;
+    for (node, other) in (2..5).flat_map(|node| [(node, 0), (node, 1)]) {
+        scenario.inject(&[
+            SetCut(node, other, true),
+            SetCut(other, node, true),
+            Suspect(node, other),
+        ]);
+    }
     scenario.wait_for_leader(2, ELECTION_TIMEOUT / 5);
     let entry = scenario.propose(2);
 

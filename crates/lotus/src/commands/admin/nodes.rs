@@ -229,9 +229,7 @@ fn check_destinations(
     for group in placement.iterate_groups().filter(|&id| placement.get_voters(id).contains(&node)) {
         let voters = placement.get_voters(group);
         // Replacing a dead voter takes no running one from its group.
-        let is_healing = status.is_node_down(node)
-            && 2 * voters.iter().filter(|&&voter| status.is_node_down(voter)).count()
-                < voters.len();
+        let is_healing = is_healing(status, voters, node);
         for &voter in voters {
             let has_target =
                 targets.iter().any(|&target| placement.can_replace(group, voter, target));
@@ -302,12 +300,34 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
             );
             command.write_parameters(&id)?;
             drop(lock);
+            // Healing would otherwise give the new node the replicas of any dead one.
+            if is_one_of_several_dead_voters(&cluster.status, NodeId(node)) {
+                cluster.set_node_state(node, NodeState::Draining)?;
+            }
             start_added_node(&mut cluster, directory, &new, registration)?
         }
     };
     wait_until(&mut cluster, timeout_seconds, |status| check_answer(status, id))?;
     remove_node(&mut cluster, old)?;
     command.confirm_command()
+}
+
+/// Returns whether `node` is down, and so is another voter of a partition whose majority runs.
+fn is_one_of_several_dead_voters(status: &ClusterStatus, node: NodeId) -> bool {
+    let placement = &status.layout.placement;
+    let mut groups = placement.iterate_groups().map(|group| placement.get_voters(group));
+    groups.any(|voters| is_healing(status, voters, node) && count_down_nodes(status, voters) > 1)
+}
+
+/// Returns whether `node` is a voter that is down while a majority of `voters` runs.
+fn is_healing(status: &ClusterStatus, voters: &[NodeId], node: NodeId) -> bool {
+    voters.contains(&node)
+        && status.is_node_down(node)
+        && 2 * count_down_nodes(status, voters) < voters.len()
+}
+
+fn count_down_nodes(status: &ClusterStatus, nodes: &[NodeId]) -> usize {
+    nodes.iter().filter(|&&node| status.is_node_down(node)).count()
 }
 
 fn start_drain(cluster: &mut NodeAdministration, node: NodeId) -> Result<()> {
