@@ -330,7 +330,7 @@ fn makes_no_second_step_before_the_first_has_committed() {
 fn commits_entry_of_its_term_before_its_first_step() {
     let mut scenario = Scenario::start_with_spares(5);
     scenario.stop_load();
-    scenario.deliver_target(&[1, 2, 3], 1..5);
+    scenario.deliver_target(&[1, 2, 3, 4], 1..5);
     scenario.inject(&[Crash(0)]);
     scenario.wait_until(ELECTION_TIMEOUT, |world| world.checker.configurations.len() > 1);
     let (last_entry, _) = scenario.0.checker.committed.last().unwrap();
