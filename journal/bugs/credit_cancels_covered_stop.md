@@ -11,3 +11,9 @@ Status: open, and no fix exists
   - Waiting for an answer would stop the instrument for every firm, for as long as a peer is silent.
   - Collecting credit in advance needs a highest price, which a sale does not have. Collecting all of it only moves the cancel to a second partition with such an order.
 - **Test.** `known_issue_credit_cancels_covered_stop` in `lotus-ledger`, which is expected to fail.
+
+## Second reading
+
+Verdict: holds.
+
+- Trading only the part that the partition's credit covers is safe in B, but still cancels a covered remainder in A. A price band bounds a sale only until the reference price moves.

@@ -19,3 +19,9 @@ So the first reader needs a new print of the rest at the auction's price, and th
 - Without shares, it is a trade that never happened.
 
 A venue that printed each auction trade by itself would need no correction, but cannot know at the uncross whether one will be broken. That changes every auction for the readers of 0.4.0, whose manual promises one `Q` and its replacement.
+
+## Second reading
+
+Verdict: holds, while the manual promises one `Q` and its replacement.
+
+- A `Q` has no flag that keeps it from being printed, and no order of the two messages helps, because the later trade has already been sent. Keeping the old `Q` leaves the broken volume in the sum.

@@ -21,3 +21,9 @@ Status: fixed for the operator's limits, and open for a member's own
     whose failure in partition 2 the member was told. `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` requires the opposite.
 - **Test:** `withholds_credit_in_a_partition_that_has_missed_an_operators_temporary_raise` in `crates/lotus-sim/src/tests/credit/limit_changes.rs`. `known_issue_returning_partition_uses_withdrawn_credit`
   is the same case with `SetLimit`, and is expected to fail.
+
+## Second reading
+
+Verdict: refuted as a proof that no fix exists.
+
+- The two runs are equal only because a raise takes effect while a partition is down. A raise that waits for every partition is safe, and is the fix that is named above. Leaving it out is a choice of availability.
