@@ -76,3 +76,19 @@ pub(crate) mod with_name {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde::de::value::{self, StrDeserializer};
+
+    /// A node reads the symbols of the admin API like this, whether they are listed or not.
+    #[test]
+    #[should_panic(expected = "has the same key as")]
+    fn known_issue_unlisted_name_blocks_listing() {
+        let read_name = |name| Symbol::deserialize(StrDeserializer::<value::Error>::new(name));
+        read_name("XYZ 270319P01229500").unwrap();
+
+        read_name("XYZ 270922C03800500").unwrap();
+    }
+}
