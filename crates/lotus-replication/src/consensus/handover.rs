@@ -69,6 +69,8 @@ struct Attempt {
     target: NodeId,
     deadline: Time,
     phase: Phase,
+    /// Whether it only returns the leadership to the preferred leader.
+    is_optional: bool,
 }
 
 /// The hand-over state of one leadership.
@@ -178,12 +180,13 @@ impl Handover {
         if core.env.now < self.retry_time {
             return None;
         }
-        let target =
-            self.find_replacement(core, transfers).or_else(|| find_returning_leader(core))?;
+        let replacement = self.find_replacement(core, transfers);
+        let is_optional = replacement.is_none();
+        let target = replacement.or_else(|| find_returning_leader(core))?;
         let (target, deadline) = (target.node, get_phase_deadline(core, target));
         if self.link_speed == LinkSpeed::Degraded {
             // A reservation would cost a slow round trip to save a sync.
-            return Some(Attempt { target, deadline, phase: Phase::Draining });
+            return Some(Attempt { target, deadline, phase: Phase::Draining, is_optional });
         }
         core.persistence.reserve_next_term(&core.env, &core.raft, None);
         let voters = core.peers.get_voters() & core.peers.select_nodes(Peer::is_available);
@@ -192,7 +195,8 @@ impl Handover {
         }
         let (start_index, reserved_nodes) =
             (core.raft.get_log().get_last_index(), NodeSet::default());
-        Some(Attempt { target, deadline, phase: Phase::Reserving { start_index, reserved_nodes } })
+        let phase = Phase::Reserving { start_index, reserved_nodes };
+        Some(Attempt { target, deadline, phase, is_optional })
     }
 
     /// Returns the best standby that is more ready than this leader, or as ready if a hand-over
@@ -235,14 +239,18 @@ pub fn is_handing_over(core: &Core) -> bool {
     is_needed && core.peers.iterate_voting_peers().any(can_take_over)
 }
 
-/// Reservations only save time, so a target that keeps up takes over even if they are late.
-fn may_start_draining(core: &Core, Attempt { target, deadline, phase }: Attempt) -> bool {
+/// Reservations only save time, so a target that keeps up takes over even if they are late. In an
+/// idle group only its reservation shows a slow disk, so an optional hand-over needs that.
+fn may_start_draining(core: &Core, attempt: Attempt) -> bool {
+    let Attempt { target, deadline, phase, is_optional } = attempt;
     let Phase::Reserving { start_index, mut reserved_nodes } = phase else { return false };
     if core.persistence.is_term_reserved(core.raft.get_term() + 1) {
         reserved_nodes = reserved_nodes | core.env.node.into();
     }
     (reserved_nodes.contains(target) && core.peers.is_quorum(reserved_nodes))
-        || (core.env.now >= deadline && core.raft.get_matched_index(target) >= start_index)
+        || (core.env.now >= deadline
+            && (!is_optional || reserved_nodes.contains(target))
+            && core.raft.get_matched_index(target) >= start_index)
 }
 
 fn get_phase_deadline(core: &Core, target: &Peer) -> Time {

@@ -187,3 +187,22 @@ fn plans_a_repair_while_a_file_job_of_the_control_leader_hangs() {
         simulation.run_for(SECOND)
     });
 }
+
+#[test]
+fn keeps_an_idle_partition_trading_while_its_preferred_leader_has_a_slow_disk() {
+    let violations = run_script(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        simulation.run_for(SECOND)?;
+        simulation.start_fault(&Fault::SlowDisk { node: leader, delay: 700 * MILLISECOND });
+        send_action_and_wait(simulation, create_order(1, Side::Buy, 10), 2 * SECOND)?;
+
+        let mut outage_count = 0;
+        for _ in 0..300 {
+            simulation.run_for(100 * MILLISECOND)?;
+            outage_count += usize::from(!is_trading(simulation, PARTITION));
+        }
+
+        assert!(outage_count <= 1, "{outage_count} samples have no leader");
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
+}
