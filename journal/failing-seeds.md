@@ -1,6 +1,6 @@
 # Cluster seeds that failed without a diagnosis
 
-None is left of those that failed at `0406d895`, among about 4,400 new seeds.
+Each of these now has one.
 
 ## Seed 4449: a plan whose archive was slower than its members
 
@@ -10,8 +10,8 @@ A replica archives one batch at a time, of at most four times `archive_batch_byt
 This plan had batches of at most 1,932 bytes, jobs of 2.8 ms on average, and 11 groups, all busy with 100 logins a second. So a replica could archive about 62 KB/s, and the busiest partition committed about 54 KB/s
 while it refused or voided half of its requests. The replicas did what they must on a disk that is too slow: they stayed at their limit, said so, and lost nothing.
 
-Real batches have up to 8 MiB, so the disk's bandwidth limits them and not the number of jobs. The random plans now enlarge the batch with the latency of jobs and the number of groups,
-as they already did for the chunks of a catch-up. The ratio of the backlog to the batch and every check are unchanged.
+Real batches have up to 8 MiB, so the disk's bandwidth limits them and not the number of jobs. The plans are unchanged, so such a seed can fail again:
+enlarging their batches was tried and removed, because it loosened the workload. This diagnosis is a calculation from the seed's log, not a measurement of the queue.
 
 ## Seed 700043: the checker took a refused login for a connection
 

@@ -42,7 +42,9 @@ entries too, which makes its removal safe. The node now holds the entries and is
 |---|---|
 | The book's memory: reuse instead of return, and 300 bytes per order instead of 256 | Weaker. The old test is restored as [an open bug](bugs/order_pool_keeps_peak_memory.md). The limit stays at the 300 bytes that the manual states. |
 | The plan with a slow archive that once stalled | Restored: such plans run again. That one archived 15 KB/s per group, less than its members wrote, so backpressure could not end. It was not reproduced. `MIN_CATCH_UP_BYTES_PER_SECOND` matches the stated condition that a standby copies faster than the log grows. |
-| The audit ignores "the book failed on" | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. Any other panic of a book is a violation by itself. The comparison of replicas ends there. |
+| The grace period counts across a refused login | Looser, and justified: a refused login is never attached, so the checker had [blamed a right cancel](failing-seeds.md). A login without an answer still ends the interval. |
+| Two tests of waiting replays occupy the standbys' job queues too | As strict: a replay [asks the standbys after 250 ms](bugs/short_scan_steps_evade_hedge.md), so only that keeps it waiting. No assertion was removed. |
+| The audit ignores "the book failed on", and `AwaitingSkip`, which is the same failure | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. Any other panic of a book is a violation by itself. The comparison of replicas ends there. |
 | The deadline check omits the first 100 ms and three fault periods | Never stricter. It measures the state after detection, and bounds no miss before that. |
 | `split_percent = 0` in the test of a resend behind a cancel | Justified: both orders must arrive together. It catches `ResendBehindCancel`. |
 | The fault check's FIX client accepts 380=1, and a fill without tag 851 | Justified: the manual specifies both. |

@@ -12,3 +12,4 @@ Status: fixed, unless the books have outgrown the old snapshot by more than the 
   Logging the newest snapshot as the boundary was rejected: the rest of that period would be archived again as an incomplete day.
 - **What remains.** The disk needs more space if a replica is down, if one has crashed in its turn, or if the new snapshot exceeds the old one and the available space together.
 - **Tests.** `frees_a_disk_that_has_no_space_for_the_snapshot_at_a_cut`, `replaces_its_only_snapshot_if_the_earlier_files_free_too_little` and `lets_one_replica_at_a_time_replace_its_snapshot` in `lotus-partition`.
+  `known_issue_retention_never_frees_disk_beside_large_book` shows what remains while a replica is down.

@@ -26,3 +26,4 @@ Status: fixed from cluster version 5, apart from the limits below
 - **Tests** in `crates/lotus-sim/src/tests/ledger_failures.rs`: `sends_no_report_from_a_new_leader_with_other_output`, `sends_no_report_from_a_wrong_survivor_that_has_missed_a_commit_notice`,
   `repairs_whichever_of_two_survivors_has_other_output_at_an_election`, `waits_with_a_lasting_difference_until_the_old_leader_returns_to_vote` and `keeps_its_leader_beside_a_returning_standby_with_other_output`.
   In all of them the vote precedes the first commit, so none fails without the wait for it, or without the second query.
+  `known_issue_wrong_standby_escapes_digest` shows the limit with a standby that rebuilds.

@@ -20,8 +20,6 @@ use std::time::Duration;
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 pub(crate) const ARCHIVE_DIRECTORY: &str = "/archive";
 const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
-/// A job archives up to four batches in 30% of `max_job_latency` on average, so this gives 130 KB/s.
-const MIN_BATCH_BYTES_PER_SECOND: u64 = 10_000;
 pub(crate) const SECRET: Secret = Secret([2; 32]);
 
 #[derive(Clone, Copy, Debug)]
@@ -189,17 +187,6 @@ impl Plan {
         plan.replica.catch_up_chunk_bytes =
             plan.replica.catch_up_chunk_bytes.max(min_chunk_bytes as usize);
         plan
-    }
-
-    /// Enlarges the archive's batches until it can outrun the members. A node's replicas take turns in one
-    /// job queue, whose simulated jobs take as long for a few bytes as for megabytes.
-    pub fn ensure_archive_rate(&mut self) {
-        let round_time = self.max_job_latency * u64::from(self.partition_count + 1);
-        let ReplicaOptions { archive_batch_bytes, max_backlog_bytes, .. } = &mut self.replica;
-        let batch_count = *max_backlog_bytes / *archive_batch_bytes;
-        *archive_batch_bytes =
-            (*archive_batch_bytes).max(round_time * MIN_BATCH_BYTES_PER_SECOND / SECOND);
-        *max_backlog_bytes = *archive_batch_bytes * batch_count;
     }
 
     /// Spreads `node_count` nodes with both roles over three zones, and lists `S0`, `S1`, ...

@@ -88,7 +88,6 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
 /// Without `has_one_site`, it adds neither spare nodes nor a heavy member.
 fn enable_random_features(plan: &mut Plan, seed: u64, has_one_site: bool) {
     let mut random = Random::new(!seed);
-    plan.ensure_archive_rate();
     if seed.is_multiple_of(FIVE_REPLICA_SEED_INTERVAL) {
         plan.enable_five_replicas(&mut random.fork());
     }

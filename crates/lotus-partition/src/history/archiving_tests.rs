@@ -88,6 +88,13 @@ fn replaces_its_only_snapshot_if_the_earlier_files_free_too_little() {
     check_cut_on_full_disk(&[1], true);
 }
 
+/// No replica may replace its snapshot while another is down.
+#[test]
+#[should_panic(expected = "a snapshot needs")]
+fn known_issue_retention_never_frees_disk_beside_large_book() {
+    check_cut_on_full_disk(&[1], false);
+}
+
 /// Writes a snapshot after the 200 orders from each of `first_ids`.
 fn check_cut_on_full_disk(first_ids: &[u64], may_replace_snapshot: bool) {
     let mut log = TestLog::new();

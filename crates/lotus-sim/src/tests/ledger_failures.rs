@@ -287,3 +287,24 @@ fn keeps_its_leader_beside_a_returning_standby_with_other_output() {
     });
     assert_eq!(violations, [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "the replica with the right output has stopped")]
+fn known_issue_wrong_standby_escapes_digest() {
+    run_with_wrong_successor(|simulation, Roles { leader, third, .. }| {
+        let queue = JobQueue::Rebuild(PARTITION.0);
+        simulation.nodes[third].occupy_job_queue(queue, simulation.now, SECOND);
+        crash_applier(simulation, third);
+        simulation.start_fault(&create_kill(&[leader]));
+
+        simulation.run_for(3 * SECOND)?;
+
+        let phase = get_replica(simulation, third).phase;
+        assert_ne!(
+            phase,
+            PartitionPhase::OutputDiffers,
+            "the replica with the right output has stopped"
+        );
+        Ok(())
+    });
+}

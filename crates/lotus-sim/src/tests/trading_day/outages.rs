@@ -651,3 +651,30 @@ fn skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica() {
         },
     );
 }
+
+/// The standby learns of the commit, and is lost before the others know its outcome there.
+#[test]
+#[should_panic(expected = "skipped without the vote of a replica that had the command")]
+fn known_issue_healing_skips_reported_command() {
+    run_cluster(
+        (6, 1),
+        |_| {},
+        |simulation| {
+            let leader = simulation.find_leader(PARTITION).unwrap();
+            let voters = list_voters(simulation, GroupId(0));
+            let standby = voters.into_iter().rfind(|&node| node != leader).unwrap();
+            let (symbol, queue) =
+                (simulation.plan.instruments[0].symbol, lotus_runtime::JobQueue::Rebuild(0));
+            simulation.nodes[standby].occupy_job_queue(queue, simulation.now, 1_000_000_000);
+            simulation.start_fault(&Fault::Poison { symbol });
+            simulation.run_for(100_000_000)?;
+
+            simulation.lose_node(standby)?;
+
+            let status = simulation.get_market_status(PARTITION).unwrap();
+            let is_skipped = status.interruptions.iter().any(|halt| halt.symbol == symbol);
+            assert!(!is_skipped, "skipped without the vote of a replica that had the command");
+            Ok(())
+        },
+    );
+}
