@@ -1,6 +1,6 @@
 # Cluster seeds that failed without a diagnosis
 
-Each of these now has one.
+Seed 201019 is still open.
 
 ## Seed 4449: a plan whose archive was slower than its members
 
@@ -23,3 +23,10 @@ The test is `continues_an_interval_only_across_a_refused_login`.
 ## Group seed 18,000,428,573
 
 It fails at `831df28b` too, and is no hang. After an override, a replica copies 616 entries at one for each message and sync, and reaches its floor just as the 5 s for progress end.
+
+## Seed 201019, open: no order for 1 s after a leader's pause
+
+It failed at `e0b38106`. The leader paused 13 ms after another replica's node had restarted. That replica was elected 3 ms later, and refused orders for the remaining second. Its log shows no dispute about a digest.
+
+The likely cause is the gate of cancel on disconnect, which was enabled. A started node opens it when a sample, every 20 ms, finds another leader, and otherwise waits for 1 s as after an outage. This node followed a leader for only 15 ms.
+With a sample at each change of a leader the seed passes, but that also changes its timing. A directed test of a restart and an election 5 ms later passed without that change too, so the cause is unconfirmed and the change was not kept.
