@@ -94,7 +94,7 @@ pub use standby::{
 };
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, RelayedLink,
-    ReplicaSummary, StatusResponse, has_working_disks,
+    ReplicaSummary, StatusResponse, can_accept_logins, has_working_disks,
 };
 pub use stop_command::{run_stop_command, unpin_restart_lease};
 pub use stream::{

@@ -35,7 +35,8 @@ pub struct ClusterStatus {
     pub is_trading: bool,
     /// The least [`PartitionSummary::tolerated_failure_count`] of the partitions and the control group.
     pub tolerated_failure_count: usize,
-    /// The running nodes of which any one can stop, with a quorum left in each of its groups.
+    /// The running nodes of which any one can stop, with a quorum left in each of its groups. The
+    /// only gateway that accepts logins is not among them.
     pub stoppable_nodes: Vec<u16>,
     /// Indexed by node id.
     pub nodes: Vec<NodeReport>,
@@ -179,10 +180,14 @@ impl ClusterStatus {
         let groups = || partitions.iter().chain([&control]);
         let tolerated_failure_count =
             groups().map(|group| group.tolerated_failure_count).min().unwrap_or(0);
+        let answers = nodes.iter().filter_map(|node| node.parsed_status.as_ref());
+        let gateway_count = answers.filter(|status| can_accept_logins(status)).count();
         let is_stoppable = |node: &&NodeReport| {
             node.parsed_status.as_ref().is_some_and(|status| {
                 let has_stalled_disk = partition::has_stalled_disk(status);
-                groups().all(|group| group.can_spare_node(node.id, has_stalled_disk))
+                let is_only_gateway = gateway_count == 1 && can_accept_logins(status);
+                !is_only_gateway
+                    && groups().all(|group| group.can_spare_node(node.id, has_stalled_disk))
             })
         };
         let stoppable_nodes = nodes.iter().filter(is_stoppable).map(|node| node.id).collect();
@@ -323,6 +328,14 @@ impl ClusterStatus {
             group.leader.is_some() && group.replicas.iter().all(ReplicaSummary::is_ready)
         })
     }
+}
+
+/// Returns whether `node` has an active gateway that has reference data and is not isolated.
+pub fn can_accept_logins(node: &NodeStatus) -> bool {
+    node.gateway.is_some()
+        && node.has_reference_data
+        && node.control.state == NodeState::Active
+        && !node.membership.is_isolated
 }
 
 fn is_connection_refused(error: &anyhow::Error) -> bool {

@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use lotus_admin::{
-    ClusterStatus, MissingRestriction, NodeReport, PartitionSummary, load_cluster_config,
+    ClusterStatus, MissingRestriction, NodeReport, PartitionSummary, can_accept_logins,
+    load_cluster_config,
 };
-use lotus_node::NodeStatus;
 use lotus_transport::NodeState;
 use lotus_types::RestrictionScope;
 use std::collections::{BTreeMap, BTreeSet};
@@ -113,13 +113,6 @@ fn write_restriction(output: &mut impl Write, missing: &MissingRestriction) -> i
     };
     let ids = Vec::from_iter(missing.partitions.iter().map(|partition| partition.0));
     writeln!(output, "Warning: partitions {ids:?} have not confirmed {subject}.")
-}
-
-fn can_accept_logins(node: &NodeStatus) -> bool {
-    node.gateway.is_some()
-        && node.has_reference_data
-        && node.control.state == NodeState::Active
-        && !node.membership.is_isolated
 }
 
 fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {

@@ -376,6 +376,24 @@ fn restarts_no_node_while_the_shell_command_of_a_killed_rolling_restart_can_stop
     assert!(output.contains("--command failed for node 1"), "{output}");
 }
 
+/// Without its lock file, the killed command looks like one from another copy of the directory.
+#[test]
+fn restarts_a_node_once_the_operator_confirms_that_the_earlier_command_has_ended() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    let mut command = create_command("admin rolling-restart --dir . --node 0 --command");
+    command.arg("rm restart-command.lock && kill -KILL $PPID").current_dir(venue.directory.path());
+    assert_eq!(command.status().unwrap().code(), None, "the shell has not run");
+    let second = "admin rolling-restart --node 1 --command false";
+    let output = venue.run_operator_command(&format!("{second} --timeout 0"), 1);
+    assert!(output.contains("--earlier-command-has-ended"), "{output}");
+
+    let confirmed = format!("{second} --earlier-command-has-ended --timeout 60");
+    let output = venue.run_operator_command(&confirmed, 1);
+
+    assert!(output.contains("--command failed for node 1"), "{output}");
+}
+
 #[test]
 fn stops_waiting_to_remove_a_node_that_another_command_undrains() {
     let venue = Venue::start();

@@ -4,7 +4,7 @@ use crate::node_commands::{
     inject_link_fault, restart_with_reserve, start_venue, start_venue_with_spare_node,
 };
 use crate::venue::*;
-use lotus_admin::ClusterStatus;
+use lotus_admin::{ClusterStatus, LocalCluster, LocalClusterOptions};
 use lotus_testing::{list_files, run_tool, wait_until};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -115,4 +115,28 @@ fn notices_a_hung_read_unasked() {
     assert!(format!("{:#}", result.unwrap_err()).contains("time"));
     wait_until(|| venue.send_http(2, "GET /ready", &[]).body.contains("has stalled"));
     venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+#[test]
+fn does_not_call_the_only_running_gateway_stoppable() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = LocalClusterOptions {
+        node_count: 3,
+        partition_count: Some(1),
+        settings: create_test_settings(),
+        reference_data: Default::default(),
+    };
+    let cluster = LocalCluster::create(directory.path(), &options).unwrap();
+    let path = &cluster.get_config().path;
+    let text = std::fs::read_to_string(path).unwrap();
+    let text = text.replacen(r#"["matching", "gateway"]"#, r#"["matching"]"#, 2);
+    std::fs::write(path, text).unwrap();
+    let venue = Venue::open(directory);
+
+    let status = venue.wait_for_status(|status| {
+        status.tolerated_failure_count == 1
+            && status.iterate_answers().any(|(_, node)| lotus_admin::can_accept_logins(node))
+    });
+
+    assert_eq!(status.stoppable_nodes, [0, 1]);
 }

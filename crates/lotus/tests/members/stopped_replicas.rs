@@ -66,3 +66,24 @@ fn finalizes_no_upgrade_while_a_replica_has_stopped() {
     venue.wait_until_replicated();
     venue.run_operator_command("admin upgrade finalize", 0);
 }
+
+#[test]
+fn warns_that_a_partition_without_a_leader_delays_a_change_of_replicas() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = LocalClusterOptions {
+        node_count: 6,
+        partition_count: Some(1),
+        settings: create_test_settings(),
+        reference_data: Default::default(),
+    };
+    let _ports = LocalCluster::create(directory.path(), &options).unwrap();
+    let venue = Venue::open(directory);
+    let status = venue.wait_for_status(|status| status.control.tolerated_failure_count == 2);
+    let replicas = &status.partitions[0].replicas;
+    venue.cluster.kill_nodes(&[replicas[0].node, replicas[1].node]).unwrap();
+    venue.wait_for_status(|it| it.control.leader.is_some() && it.partitions[0].leader.is_none());
+
+    let text = venue.run_operator_command("admin set replicas=5 --without-partitions 0", 0);
+
+    assert!(text.contains("number of replicas while partitions [0] have no leader"), "{text}");
+}

@@ -9,8 +9,8 @@ use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_admin::{
-    Difference, Directory, ReferenceFiles, commit_changes_since, commit_reference_changes,
-    fetch_reference_version, prepare_settings_change,
+    ClusterStatus, Difference, Directory, ReferenceFiles, commit_changes_since,
+    commit_reference_changes, fetch_reference_version, prepare_settings_change,
 };
 use lotus_config::{ClusterConfig, SettingOverride, Settings, update_settings};
 use serde_json::json;
@@ -18,6 +18,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_STALL_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
@@ -125,8 +126,24 @@ fn change_settings(
         file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
     warn_of_stale_files(update_cluster_file(&config, &file_settings));
     drop(lock);
+    if overrides.iter().any(|item| item.key == "replicas") {
+        warn_of_delayed_resize(&config);
+    }
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
     report_partial_change(target, &config, (version, &[]), notice, &schedule.omitted_partitions)
+}
+
+/// A partition without a leader also delays a change of `replicas` in all other partitions.
+fn warn_of_delayed_resize(config: &ClusterConfig) {
+    let partitions = ClusterStatus::fetch(config, STATUS_TIMEOUT).partitions;
+    let leaderless = partitions.iter().filter(|it| it.leader.is_none() && !it.is_unknown);
+    let ids = Vec::from_iter(leaderless.map(|partition| partition.id.0));
+    if !ids.is_empty() {
+        eprintln!(
+            "warning: the setting `replicas` is stored and needs no repetition, but no partition \
+             changes its number of replicas while partitions {ids:?} have no leader"
+        );
+    }
 }
 
 /// Lets full disks store the entries that free them.
@@ -206,6 +223,9 @@ fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments)
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
+    if directory.resolve_settings(&config.settings)?.replicas != config.settings.replicas {
+        warn_of_delayed_resize(&config);
+    }
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
     lotus_admin::wait_for_reference_version(
         &config,

@@ -1,6 +1,7 @@
 //! Two sites over TLS, with clients that know only the first.
 
 mod claims;
+mod forced_recovery;
 mod rejoin;
 mod secrets;
 mod slow_disk;
