@@ -10,5 +10,5 @@ Status: narrowed
 - **Rejected.** The hash in every request would lengthen ordinary orders. Waiting for the answer would delay the first order in each series, and cancels behind it.
 - **Cost.** One message each way for each long name and session, and one branch for each request in the gateway.
 - **What remains.** The second name cannot be listed: clients compute keys without a directory, so no fix keeps protocol 3 ([other keys](../instrument-names.md)). A client that states no name, or a gateway that has yet to learn of the listing, still reaches the first book.
-  An operator's command can also [block the listing of either name](unlisted_name_blocks_listing.md).
+  A listing that a node has rejected [also reserves the key](unlisted_name_blocks_listing.md) until that node restarts.
 - **Tests.** `test_keeps_an_unlisted_name_out_of_the_book_of_a_name_with_the_same_key` in Python, `states_a_long_name_on_each_connection_until_the_venue_answers_with_the_same` in `lotus-client`, and `resolves_a_key_as_unlisted_once_another_name_has_it` in `lotus-gateway`. The known-issue script `long_name_keys_collide.py` requires that for `lotus order`, and shows the refused listing.

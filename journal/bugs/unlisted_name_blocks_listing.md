@@ -1,9 +1,11 @@
 # An unlisted name in a command blocks the listing of another with its key
 
-Status: open
+Status: fixed
 
 - **Found by** the independent test of the fixes.
-- **Symptom.** `lotus admin halt "XYZ 270319P01229500"` fails, because that name is not listed. Listing `XYZ 270922C03800500`, which has [the same key](long_name_keys_collide.md), then fails with "has the same key as". `delist-instrument` of that name waits for its timeout.
-- **Cause.** A node keeps every long name that it reads from JSON until it restarts, and refuses a second one for the key. The wait of `delist-instrument` was not diagnosed.
-- **Not fixed.** No change was tried. The admin API must keep a name only briefly until a listing has it, while commands still keep the names in a node's answers. Both use one `Deserialize`.
-- **Test.** `known_issue_unlisted_name_blocks_listing` in `crates/lotus-types/src/symbol/serialization.rs`.
+- **Symptom.** `lotus admin halt "XYZ 270319P01229500"` failed, because that name was not listed. Listing `XYZ 270922C03800500`, which has [the same key](long_name_keys_collide.md), then failed with "has the same key as". `delist-instrument` of that name waited for its timeout.
+- **Cause.** A node kept every long name that it read from JSON until it restarted, and refused a second one for the key. That refusal was HTTP 422, which a change of the reference data retries like any HTTP error.
+- **Fix.** A node reads the symbols in JSON as untrusted input, which reserves no key, and so does the console. Only the symbol of an instrument is kept. The choice is one flag for the process, so that no route can miss it, and commands still keep the names in a node's answers.
+  `POST /reference/changes` answers an invalid value with `Rejected`, which is final.
+- **What remains.** A listing reserves its key when the node reads it, even if the node then rejects it.
+- **Test.** `lists_a_name_after_commands_for_an_unlisted_name_with_its_key` in `lotus`.

@@ -10,7 +10,7 @@ use lotus_admin::{
 };
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
-use lotus_types::{OrderId, Sequence, SessionId, TradingPhase};
+use lotus_types::{OrderId, Sequence, SessionId, Symbol, TradingPhase};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,18 +56,22 @@ impl Console {
             |node, state| NodeAdministration::new(self.config.clone()).set_node_state(node, state);
         Ok(match action {
             Action::Halt { symbol } => {
-                execute_request(MarketRequest::Halt { symbol: symbol.parse()? })?;
+                execute_request(MarketRequest::Halt { symbol: Symbol::parse_untrusted(&symbol)? })?;
                 format!("{symbol} is halted.")
             }
             Action::Resume { symbol } => {
                 let statuses = execute_request(MarketRequest::Resume {
-                    symbol: symbol.parse()?,
+                    symbol: Symbol::parse_untrusted(&symbol)?,
                     auction_ms: None,
                 })?;
                 describe_resumption(&symbol, &statuses[0])
             }
             Action::Delist { symbol } => {
-                lotus_admin::delist_instrument(&self.config, symbol.parse()?, MARKET_TIMEOUT)?;
+                lotus_admin::delist_instrument(
+                    &self.config,
+                    Symbol::parse_untrusted(&symbol)?,
+                    MARKET_TIMEOUT,
+                )?;
                 format!("{symbol} is delisted, and its orders are canceled.")
             }
             Action::HaltAll => {
@@ -87,7 +91,8 @@ impl Console {
                 format!("Node {node} is active.")
             }
             Action::CancelOrder { symbol, session, order_id, reference } => {
-                let (symbol, order_id) = (symbol.parse()?, OrderId(order_id.parse()?));
+                let (symbol, order_id) =
+                    (Symbol::parse_untrusted(&symbol)?, OrderId(order_id.parse()?));
                 let (listing, timeout) = ((order_id, reference), crate::members::SEARCH_TIMEOUT);
                 ensure!(
                     lotus_admin::cancel_listed_order(
@@ -101,8 +106,10 @@ impl Console {
                 "The order is canceled.".to_owned()
             }
             Action::BreakTrade { symbol, sequence } => {
-                let request =
-                    lotus_admin::BreakRequest { symbol: symbol.parse()?, trade_sequence: sequence };
+                let request = lotus_admin::BreakRequest {
+                    symbol: Symbol::parse_untrusted(&symbol)?,
+                    trade_sequence: sequence,
+                };
                 lotus_admin::break_trade(&self.config, request, crate::members::SEARCH_TIMEOUT)?
                     .text
             }
@@ -127,7 +134,9 @@ impl Console {
                 format!("Node {node} {state}.")
             }
             Action::SubmitOrder { ticket } => self.get_demo()?.submit_order(ticket)?,
-            Action::CancelOrders { symbol } => self.get_demo()?.cancel_orders(symbol.parse()?)?,
+            Action::CancelOrders { symbol } => {
+                self.get_demo()?.cancel_orders(Symbol::parse_untrusted(&symbol)?)?
+            }
         })
     }
 

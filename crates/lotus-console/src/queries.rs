@@ -68,7 +68,7 @@ async fn read_instrument(
 ) -> Result<Json<InstrumentView>, ApiError> {
     let snapshot = console.wait_for_snapshot().await;
     let view = run_blocking(console.query_permits.clone(), move || {
-        let symbol: Symbol = symbol.parse()?;
+        let symbol = Symbol::parse_untrusted(&symbol)?;
         let partition = symbol.get_partition(console.config.partition_count);
         let client =
             snapshot.leaders.get(&partition.0).and_then(|id| snapshot.node_clients.get(id));

@@ -232,13 +232,13 @@ pub enum MarketError {
 
 mod symbol_text {
     use lotus_types::Symbol;
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use serde::{Deserialize, Deserializer, Serializer, de::IntoDeserializer};
 
     pub fn serialize<S: Serializer>(symbol: &Symbol, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(symbol)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Symbol, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(Error::custom)
+        Symbol::deserialize(String::deserialize(deserializer)?.into_deserializer())
     }
 }

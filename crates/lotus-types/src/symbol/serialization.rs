@@ -4,6 +4,9 @@ use super::Symbol;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+static IS_JSON_TRUSTED: AtomicBool = AtomicBool::new(true);
 
 impl Serialize for Symbol {
     #[inline]
@@ -20,19 +23,35 @@ impl Serialize for Symbol {
 impl<'de> Deserialize<'de> for Symbol {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        #[serde(untagged, expecting = "expected a symbol as text or as eight bytes")]
-        enum ReadableSymbol {
-            Bytes([u8; 8]),
-            Text(String),
+        match deserializer.is_human_readable() {
+            true => deserialize_readable(deserializer, IS_JSON_TRUSTED.load(Ordering::Relaxed)),
+            false => Deserialize::deserialize(deserializer).map(Self),
         }
-        if !deserializer.is_human_readable() {
-            return Deserialize::deserialize(deserializer).map(Self);
-        }
-        match ReadableSymbol::deserialize(deserializer)? {
-            ReadableSymbol::Bytes(bytes) => Ok(Self(bytes)),
-            ReadableSymbol::Text(text) => text.parse().map_err(Error::custom),
-        }
+    }
+}
+
+impl Symbol {
+    /// Makes this process read symbols in JSON with [`parse_untrusted`](Self::parse_untrusted), except
+    /// that of an instrument. A node's requests can have unlisted names, which must not reserve a key.
+    pub fn distrust_json_names() {
+        IS_JSON_TRUSTED.store(false, Ordering::Relaxed);
+    }
+}
+
+fn deserialize_readable<'de, D: Deserializer<'de>>(
+    deserializer: D,
+    is_trusted: bool,
+) -> Result<Symbol, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a symbol as text or as eight bytes")]
+    enum ReadableSymbol {
+        Bytes([u8; 8]),
+        Text(String),
+    }
+    match ReadableSymbol::deserialize(deserializer)? {
+        ReadableSymbol::Bytes(bytes) => Ok(Symbol(bytes)),
+        ReadableSymbol::Text(text) if is_trusted => text.parse().map_err(Error::custom),
+        ReadableSymbol::Text(text) => Symbol::parse_untrusted(&text).map_err(Error::custom),
     }
 }
 
@@ -50,7 +69,7 @@ pub(crate) mod with_name {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Symbol, D::Error> {
         match deserializer.is_human_readable() {
-            true => Symbol::deserialize(deserializer),
+            true => deserialize_readable(deserializer, true),
             false => deserializer.deserialize_tuple(2, NameVisitor),
         }
     }
@@ -74,21 +93,5 @@ pub(crate) mod with_name {
             }
             Ok(symbol)
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use serde::de::value::{self, StrDeserializer};
-
-    /// A node reads the symbols of the admin API like this, whether they are listed or not.
-    #[test]
-    #[should_panic(expected = "has the same key as")]
-    fn known_issue_unlisted_name_blocks_listing() {
-        let read_name = |name| Symbol::deserialize(StrDeserializer::<value::Error>::new(name));
-        read_name("XYZ 270319P01229500").unwrap();
-
-        read_name("XYZ 270922C03800500").unwrap();
     }
 }

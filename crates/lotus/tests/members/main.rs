@@ -1,6 +1,7 @@
 //! What members see of a real three-node cluster, through the library, raw sockets and commands.
 
 mod client_example;
+mod colliding_names;
 mod command_results;
 mod commands;
 #[path = "../common/mod.rs"]

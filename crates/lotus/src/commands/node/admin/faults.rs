@@ -114,5 +114,6 @@ impl RunningNode {
 }
 
 pub(super) fn parse_symbol(text: &str) -> Result<Symbol, ApiError> {
-    text.parse().map_err(|error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}")))
+    Symbol::parse_untrusted(text)
+        .map_err(|error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}")))
 }

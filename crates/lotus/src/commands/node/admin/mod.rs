@@ -114,6 +114,7 @@ pub(super) fn start_server(
     node_id: u16,
     tls: Option<&NodeTls>,
 ) -> Result<mpsc::Receiver<SchedulerRequest>> {
+    lotus_types::Symbol::distrust_json_names();
     let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let allows_faults = config.settings.fault_injection;
     let secrets = Vec::from_iter(config.admin_secret.iterate_accepted());

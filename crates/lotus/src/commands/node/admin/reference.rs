@@ -1,6 +1,7 @@
 //! `/reference/…`: the settings, instruments, firms and logins, and changes of them.
 
 use super::{Answer, Api, RunningNode};
+use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
@@ -37,8 +38,16 @@ pub(super) fn create_routes() -> Router<Api> {
 
 async fn submit_changes(
     State(api): State<Api>,
-    Json(mut request): Json<ChangeRequest>,
+    request: Result<Json<ChangeRequest>, JsonRejection>,
 ) -> Answer<ChangeResponse> {
+    let mut request = match request {
+        Ok(Json(request)) => request,
+        // A command retries after an HTTP error, but an invalid value such as a colliding name is final.
+        Err(JsonRejection::JsonDataError(error)) => {
+            return Ok(Json(ChangeResponse::Rejected(error.body_text())));
+        }
+        Err(error) => return Err((error.status(), error.body_text())),
+    };
     request.changes.truncate(MAX_CHANGE_COUNT);
     let request = Arc::new(request);
     let (change_count, first_change) = (request.changes.len(), request.changes.first());

@@ -1,0 +1,25 @@
+//! Admin commands with two long names that have the same key.
+
+use crate::common::{capture_output, create_command};
+use crate::venue::*;
+
+const NAMES: [&str; 2] = ["XYZ 270319P01229500", "XYZ 270922C03800500"];
+
+fn run_admin_command(venue: &Venue, arguments: &str, name: &str, exit_code: i32) -> String {
+    let mut command = create_command(&format!("admin {arguments} --dir"));
+    capture_output(command.arg(venue.directory.path()).arg(name), exit_code).concat()
+}
+
+#[test]
+fn lists_a_name_after_commands_for_an_unlisted_name_with_its_key() {
+    let venue = Venue::start();
+    run_admin_command(&venue, "halt", NAMES[0], 1);
+    run_admin_command(&venue, "delist-instrument", NAMES[0], 1);
+
+    run_admin_command(&venue, "list-instrument --tick-size 0.01 --lot-size 1", NAMES[1], 0);
+
+    let error = run_admin_command(&venue, "delist-instrument", NAMES[0], 1);
+    assert!(error.contains("has the same key as") && !error.contains("not confirmed"), "{error}");
+    run_admin_command(&venue, "halt", NAMES[1], 0);
+    run_admin_command(&venue, "delist-instrument", NAMES[1], 0);
+}
