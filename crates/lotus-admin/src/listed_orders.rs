@@ -84,6 +84,15 @@ mod tests {
         }
     }
 
+    /// The order has canceled a resting one with the sequence number 4, and rests with 5.
+    #[test]
+    #[should_panic(expected = "the order is not found")]
+    fn known_issue_console_misses_order_after_self_trade_prevention() {
+        let traces = [create_trace(None, &[(1, 3), (1, 9)])];
+
+        assert!(find_last_event(&traces, Sequence(5)).is_some(), "the order is not found");
+    }
+
     #[test]
     fn selects_only_the_order_that_has_had_the_listed_reference() {
         let renamed_order = create_trace(None, &[(1, 3), (2, 4)]);

@@ -64,7 +64,16 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         bail!(UsageError("nothing was changed; to proceed, add --run-same-release".to_owned()));
     }
     let (start_time, mut ids) = (Instant::now(), BTreeSet::new());
-    while let partitions @ [first, ..] = &arguments.list_waiting_partitions(&status)[..] {
+    let mut listed_ids = BTreeSet::new();
+    loop {
+        let partitions = arguments.list_waiting_partitions(&status);
+        listed_ids.extend(partitions.iter().map(|partition| partition.id));
+        // Replicas that restart meanwhile lose the vote, and await the skip again only later.
+        let is_stopped = |it: &&PartitionSummary| {
+            listed_ids.contains(&it.id) && !it.is_trading && !it.is_mirroring
+        };
+        let first = partitions.first().copied().or(status.partitions.iter().find(is_stopped));
+        let Some(first) = first else { break };
         ensure!(
             start_time.elapsed().as_secs() < arguments.timeout_seconds,
             "after {} s, {}",
