@@ -51,6 +51,12 @@ fn keeps_entries_in_an_override_that_a_job_of_a_crashed_process_has_archived() {
 }
 
 #[test]
+#[should_panic(expected = "LostEntry")]
+fn known_issue_crash_in_forced_recovery_discards_snapshot() {
+    run_seed(21_000_032_324, SimulationOptions::default()).unwrap_or_else(|v| panic!("{v}"));
+}
+
+#[test]
 fn adds_voters_after_an_override_although_the_entry_of_the_newest_snapshot_is_lost() {
     assert_eq!(run_seed(84_232_135, SimulationOptions::default()).err(), None);
 }

@@ -109,10 +109,13 @@ fn notices_a_hung_read_unasked() {
     let client = venue.cluster.get_admin_client(2).with_timeout(Duration::from_secs(1));
     let query = serde_json::json!({ "max_count": 1 });
 
-    let result =
-        client.post_json::<serde_json::Value>(&format!("/partitions/{partition}/orders"), &query);
+    // A snapshot's file appears before its replica knows of it, and a query reads the log until then.
+    let path = format!("/partitions/{partition}/orders");
+    wait_until(|| {
+        let result = client.post_json::<serde_json::Value>(&path, &query);
+        result.is_err_and(|error| format!("{error:#}").contains("time"))
+    });
 
-    assert!(format!("{:#}", result.unwrap_err()).contains("time"));
     wait_until(|| venue.send_http(2, "GET /ready", &[]).body.contains("has stalled"));
     venue.cluster.kill_nodes(&[2]).unwrap();
 }
