@@ -14,3 +14,12 @@ Verdict: holds in part.
 
 - Bounded memory cannot answer every such cancel exactly.
 - It does not follow that the refusals must last. A new login ends them, so the gateway could log the session out at the limit, and name that cause. That part has a fix.
+
+## Rejected fixes
+
+- **A logout at the limit** is the option that [was built and removed](../order-ids.md#options). It discards 12,000 valid aliases. A FIX engine or a restarted client then gets
+  `UnknownOrder` for an order that rests, and the libraries send `LostAlias` and get `Overloaded` again for those ids.
+  `keeps_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_cancels` forbids it.
+- **A final rejection by the gateway**, as for [an ambiguous id](lost_replace_onto_filled_id_misses_cancel.md#the-final-rejection), needs proof that the id is not live. A full table has none, and the
+  ledger gives the same `Overloaded` for an incomplete chain as for load. The cancel of a live order would then get a final answer in an overload.
+- What remains is a separate decline reason from the ledger, negotiated for the link, and a native reject reason that existing clients can decode. Neither is built.

@@ -1,6 +1,6 @@
 # A cancel misses its order after a lost FIX replace that reused the id of a filled order
 
-Status: open. The account below did not end it: if a lost FIX replace reuses the `ClOrdID` of an order that another session filled, a cancel of that id gets `Overloaded` for ever. `known_issue_lost_replace_onto_filled_id_misses_cancel` is expected to fail.
+Status: fixed. See [the final rejection](#the-final-rejection).
 
 - **Found by** the review of [an earlier fix](resent_replace_aliases_filled_order.md), and shown in the simulator.
 - **Symptom.** The order B is filled. A replace of A with the new id B is lost, and is refused when the member resends it after a new logon. The cancel of B
@@ -15,9 +15,8 @@ Status: open. The account below did not end it: if a lost FIX replace reuses the
 - **After another session's fill, the refusal is the right answer.** That fill is not ordered with the member's messages. If it preceded the replace, the cancel means A.
   If it followed, the cancel means B and must not remove A. Both runs give the venue the same log and the same messages, except for `OrigSendingTime`, and deciding
   by that makes a wrong clock cancel another order. The FIX manual states this refusal. Only a member that reuses a `ClOrdID`, which FIX forbids, can get it.
-- **Tests.** `cancels_the_order_of_a_lost_replace_onto_an_id_that_an_earlier_request_has_filled` and `refuses_a_cancel_if_a_fill_of_its_id_may_precede_a_lost_replace` in
+- **Tests.** `cancels_the_order_of_a_lost_replace_onto_an_id_that_an_earlier_request_has_filled` and `rejects_a_cancel_as_ambiguous_if_a_fill_of_its_id_may_precede_a_lost_replace` in
   `crates/lotus-sim/src/tests/fix_requests.rs`.
-  `known_issue_lost_replace_onto_filled_id_misses_cancel` there asks for the cancel, and is expected to fail.
 
 ## Second reading
 
@@ -25,3 +24,13 @@ Verdict: holds in part.
 
 - The venue cannot know whether the cancel means A, so it must not remove A, and must not say that the order is gone. The expected failure asks for the removal, and no fix exists for that.
 - It does not follow that the refusal must be *retryable*. A final rejection that names the ambiguous `ClOrdID`, and states no order's status, is right in both runs. So `Overloaded` for ever has a fix.
+
+## The final rejection
+
+The gateway marks the link as ambiguous if the replay also shows that no live order has the id B. If the ledger then refuses a cancel of B as `Overloaded`, and no earlier
+request in flight creates B, every retry would end alike. The member gets j with 380=1 and a text that names the ambiguity. It states no order's status.
+
+- Only the wording of a refusal changes. The cancel goes to the ledger as before, so it cannot remove another order.
+- If B may be live, the refusal stays retryable, because it can then be a real overload.
+- The rejection has no report. A copy that is resent on a later connection is answered like that of a refused request.
+- A cancel that reaches B only through a further failed replace, from B to C, is still refused: C may be live, so the gateway cannot tell that refusal from an overload.

@@ -10,6 +10,6 @@
   orders are complete and have neither id, and otherwise refuses the cancel as `Overloaded`. Cost: that refusal during a
   replay. A replace without a report also counts as a duplicate if an order with its new id was filled shortly before it,
   after the member's confirmed position. The cancel then removes nothing, which is
-  [an open bug](lost_replace_onto_filled_id_misses_cancel.md).
+  [another bug](lost_replace_onto_filled_id_misses_cancel.md).
 - **Test.** `cancels_no_other_order_after_a_resent_replace_onto_an_id_that_was_then_filled` in
   crates/lotus-sim/src/tests/fix_requests.rs.

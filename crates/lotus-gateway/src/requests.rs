@@ -494,7 +494,12 @@ impl Member {
         {
             let InFlight { request, exceeds_rate, .. } =
                 self.get_attachment(partition).queue.in_flight[index];
+            let is_ambiguous = reason == DeclineReason::Refused(RefuseReason::Overloaded)
+                && self.is_ambiguous_cancel(partition, index);
             self.remove_request(partition, index, false);
+            if is_ambiguous {
+                return self.reject_ambiguous_cancel(&request);
+            }
             let reason = match (reason, &self.throttle) {
                 (DeclineReason::Refused(RefuseReason::Overloaded), Some(throttle))
                     if exceeds_rate =>

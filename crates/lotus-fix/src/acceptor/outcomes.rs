@@ -131,6 +131,18 @@ impl Acceptor {
         }
     }
 
+    /// Rejects a submitted cancel whose `OrigClOrdID` may mean either of two orders. The rejection
+    /// has no report, and states no order's status.
+    pub fn reject_ambiguous_cancel(&mut self, context: &mut AcceptorContext, label: &RequestLabel) {
+        let sender = &mut context.create_sender(&mut self.link);
+        let header = (BUSINESS_MESSAGE_REJECT, Delivery::default());
+        self.application.send_response(sender, header, |writer| {
+            let text = "OrigClOrdID (41) is ambiguous because a lost replace has reused it; \
+                        cancel under the ClOrdID of the order's last report";
+            write_business_reject(writer, label, 1, text);
+        });
+    }
+
     /// Reports that `partition` has attached this connection, and delivered every earlier report.
     pub fn handle_replay_complete(
         &mut self,

@@ -33,6 +33,8 @@ struct AliasState {
     is_exhausted: bool,
     /// Whether the chain ends here because this replace may have been a duplicate, or was sent elsewhere.
     is_incomplete: bool,
+    /// Whether the new id has named an order that ended, and no report orders that with this lost replace.
+    is_ambiguous: bool,
     /// The replayed reports that may have given the replaced id to another order, and whose requests
     /// were not resent. While there is one, the chain ends here as incomplete.
     recreation_count: u32,
@@ -191,6 +193,23 @@ impl Aliases {
                 }
             }
         }
+    }
+
+    /// Records that the resent replace `request` may have been a duplicate, and that no live order
+    /// has its new id. It must follow [`Self::resolve_resend`].
+    pub fn record_ambiguity(&mut self, request: &Request) {
+        if let Some(link) = get_created_key(request).and_then(|key| self.links.get_mut(key)) {
+            link.data.is_ambiguous = link.data.is_incomplete;
+        }
+    }
+
+    /// Returns whether `request` is a cancel of an id that no live order has, and that may or may not
+    /// stand for the order of a lost replace. No retry can resolve that.
+    pub fn is_ambiguous_cancel(&self, request: &Request) -> bool {
+        matches!(request.action, Action::Cancel { .. })
+            && self.resend_count == 0
+            && (self.links.find_link(get_named_key(request)))
+                .is_some_and(|(_, link)| link.data.is_ambiguous && !link.data.is_exhausted)
     }
 
     /// Records that `count` replayed reports may have given an order the id that the resent replace

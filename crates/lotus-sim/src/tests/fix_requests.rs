@@ -429,8 +429,8 @@ fn cancels_the_order_of_a_rejected_and_resent_replace_onto_the_id_of_a_filled_or
 }
 
 #[test]
-fn refuses_a_cancel_if_a_fill_of_its_id_may_precede_a_lost_replace() {
-    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "379=c|380=4");
+fn rejects_a_cancel_as_ambiguous_if_a_fill_of_its_id_may_precede_a_lost_replace() {
+    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "35=j|379=c|380=1");
 }
 
 #[test]
@@ -939,10 +939,4 @@ fn keeps_no_alias_across_a_live_reset_after_another_engine_has_held_the_session(
 
         first.expect_message(simulation, "379=c|380=1")
     });
-}
-
-#[test]
-#[should_panic(expected = "expected 150=4|11=c|41=a")]
-fn known_issue_lost_replace_onto_filled_id_misses_cancel() {
-    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "150=4|11=c|41=a");
 }
