@@ -110,3 +110,13 @@ The review was independent of these tests.
 | A simulated member may lack reports that were declared expired | The check was wrong: with `retained_days = 0`, a member that is away for a whole day gets that notice, as in cluster seed 3,002,916 at `5c410fc6`. The reports must now be in a removed day, like a subscriber's. |
 | The simulated operator ends a day that a removed schedule has ended in only some partitions | The check was incomplete: [by design](bugs/cut_off_partition_ends_others_day.md), the others do not follow such an end (seed 3,102,550). All partitions must still end the same days. The manual had kept the opposite claim. |
 | The group simulation's prediction of a survivor's archive no longer counts as a commit | The check was wrong. In group seed 8,100,007,853, the prediction ran the pending write of an override's entry, a crash then lost that write, and the repeated override seemed to change a committed entry. The real job still records it. |
+
+## The console's requests to the scheduler
+
+`work_of_the_scheduler_depends_on_time_and_not_on_the_number_of_browser_requests` allowed 12 requests for each started second, but the cache lasts 800 ms. It failed with 25 in 1.88 s, which are three fetches.
+It now allows 9 for each started 800 ms, and 3 more. That is the same for a short run, 11.25 a second for a long one, and more only just after a multiple of 800 ms.
+
+## The simulator's exits after a disk failure
+
+Cluster seed 712340 reported an exit that an injected failure had caused: one shard got the error while the first was paused for the whole fault, and only the first recorded the fault.
+An exit is now also excused if the disk has really returned an error to that process. Other changes moved the seed before it could be replayed with this one.

@@ -54,3 +54,6 @@ requests. That leaves one question, which needs a machine with 32 idle cores: do
 
 It does. On one 32-core virtual machine, `d642ba39` passed the same four steps with six nodes and 60.2 million requests. It had no violation, and its longest gap with a quorum was 121 ms. It refused 2.5%,
 at 10% of steal time.
+
+After the changes of membership, the digest vote and the sites, a build of `358143ab` went through those steps with 53.9 million requests and eight faults. No check of the clients' records found a violation.
+The longest gap was 95 ms, and 3.7% were refused, beside compilers on the same host. A time limit ended the run during the final export of the journal, so it counts as incomplete.

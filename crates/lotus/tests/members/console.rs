@@ -121,5 +121,7 @@ fn work_of_the_scheduler_depends_on_time_and_not_on_the_number_of_browser_reques
     }
 
     let count = crate::monitoring::sum_series(&venue, &[0], series) - initial_count;
-    assert!(count <= 12 * (start.elapsed().as_secs() + 1), "{count} in {:?}", start.elapsed());
+    // An overview takes up to 9 requests, and is cached for 800 ms.
+    let fetch_count = start.elapsed().as_millis() as u64 / 800 + 1;
+    assert!(count <= 9 * fetch_count + 3, "{count} in {:?}", start.elapsed());
 }
