@@ -206,7 +206,7 @@ impl ReferenceBook {
             _ if self.rules_version < 3 => price,
             _ if self.rules_version >= 5 && price.0 < tick_size => Price(tick_size),
             excess if self.rules_version >= 5 && price.0 - excess + tick_size > max_price.0 => {
-                Price(price.0 - excess)
+                Price((max_price.0 - max_price.0 % tick_size).max(tick_size))
             }
             excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
             excess => Price(price.0 - excess),
