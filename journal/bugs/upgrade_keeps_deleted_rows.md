@@ -1,6 +1,6 @@
 # The upgrade keeps a deleted row that 0.1.0 had changed
 
-Status: open until the finalization, before which no fix exists. `tests/known-issues/admitted/upgrade_keeps_deleted_rows.py` is expected to fail.
+Status: open only during a rolling upgrade from 0.4.0, where no fix exists before the finalization. `tests/known-issues/admitted/upgrade_keeps_deleted_rows.py` is expected to fail.
 
 - **Found by:** the independent test of the operations area.
 - **Symptom:** Under 0.1.0 a login got a new secret, and an instrument a new tick size. Their rows were deleted, and after the
@@ -22,6 +22,9 @@ Status: open until the finalization, before which no fix exists. `tests/known-is
 - **No fix exists before the finalization:** in one run, 0.1.0 replaces a login's secret and the operator deletes its row. In the other, `add-login` of 0.1.0 stores the same record and never writes a row. Both
   pass through 0.3.0 and 0.4.0, which keep the login active, and then start a rolling upgrade. Every node and directory has the same bytes. The first run must refuse the login. The second must
   keep it trading, because 0.4.0 promises an upgrade that members do not notice and that can be reversed. Only the operator can decide, and the finalization is the first step that can wait for that.
-- **Considered for an upgrade directly from 0.2.0 or 0.3.0,** which stops the cluster and so could suspend at the first start. A node's copy of the files has been unused since its import, so it lacks the rows that
-  `write-files` has added since: valid logins would be suspended and their partitions halted. The route through 0.4.0 would stay open, so it was not built.
-- **Tests:** `finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row`, `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.
+- **Directly from 0.2.0 or 0.3.0:** that upgrade stops the cluster, so it can wait for the operator. The records of 0.1.0 still have their own encoding in each node's state file. A node leaves its data
+  directory unchanged while one of them is active, unchanged since and without a row in its files, unless a peer has started. So the first node to start has a row for each, and nothing trades before that.
+  Records of later releases are not checked, so a node's outdated copy of the files matters only for those of 0.1.0.
+  - Rejected: suspending them at the first start, as the import does. The control group does not record whether 0.4.0 has run, so a node that returns with an old directory would halt a live venue.
+  - Cost: such a venue does not start until the operator has decided with the previous release, which can still open every directory, or has added the rows.
+- **Tests:** `upgrades_no_node_of_format_3_while_a_record_of_format_1_has_no_row`, `finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row`, `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.

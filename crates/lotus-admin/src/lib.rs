@@ -78,10 +78,11 @@ pub use protection::{
 pub use recovery::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse, start_recovery};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
-    ReferenceFiles, ReferenceVersions, UnconfirmedLogins, check_firm_unused, check_login_firms,
-    check_missing_rows, commit_changes_since, commit_reference_changes, delist_instrument,
-    fetch_reference_version, is_new_firm, load_initial_records, prepare_settings_change,
-    read_reference_records, record_sample_files, wait_for_reference_version,
+    ReferenceFiles, ReferenceVersions, UnconfirmedLogins, check_firm_unused, check_format_1_rows,
+    check_login_firms, check_missing_rows, commit_changes_since, commit_reference_changes,
+    delist_instrument, fetch_reference_version, is_new_firm, load_initial_records,
+    prepare_settings_change, read_reference_records, record_sample_files,
+    wait_for_reference_version,
 };
 pub use restart_lease::{LeaseRequest, PinRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};

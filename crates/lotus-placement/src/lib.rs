@@ -38,4 +38,5 @@ pub use layout::{JoinedNode, Layout, LayoutChange};
 pub use message::announces_records;
 pub use mirror::ControlLink;
 pub use records::Record;
+pub use storage::read_saved_records;
 pub use submission::Submission;

@@ -35,6 +35,11 @@ fn read_records(file: &StateFile) -> (Records, u64) {
     (records, base_version)
 }
 
+/// Returns the records that `file` has saved, in order of version. Blocks.
+pub fn read_saved_records(file: &StateFile) -> Vec<(String, crate::Record)> {
+    read_records(file).0.list_changes(0, usize::MAX, |_, _| 0)
+}
+
 fn encode_records(records: &Records) -> bytes::Bytes {
     encode_value(&Vec::from_iter(records.iterate_records()))
 }

@@ -1,12 +1,12 @@
-"""A login whose row was deleted under 0.1.0 stays active if the venue has passed through 0.3.0.
+"""A login whose row was deleted under 0.1.0 stays active if the venue has passed through 0.4.0.
 
 Promise: 0.3.0 listed this as a known security hole, and 0.4.0 no longer does. Its changelog allows
 an upgrade with or without the releases in between.
 Trigger: the repository's cluster of 0.1.0, in which session 3 got a new secret and then lost its
-row, runs on the previous release and then on this one. `--control` upgrades directly.
-Cause: only the first import after 0.1.0 suspends a stored record without a row
+row, runs on 0.3.0, on 0.4.0 and then on this one. `--control` upgrades directly.
+Cause: a rolling upgrade cannot tell that record from one of `add-login`, which must keep trading
 (journal/bugs/upgrade_keeps_deleted_rows.md).
-Optional: it needs the binary of release 0.3.0 in LOTUS_030.
+Optional: it needs the binaries of releases 0.3.0 and 0.4.0 in LOTUS_030 and LOTUS_040.
 """
 
 import os
@@ -23,7 +23,8 @@ def check_case(directory, is_control):
     path = "crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"
     archive = os.path.join(os.environ["LOTUS_SOURCE"], path)
     subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", cluster.directory], check=True)
-    for cluster.binary in [LOTUS] if is_control else [os.environ["LOTUS_030"], LOTUS]:
+    releases = [] if is_control else [os.environ["LOTUS_030"], os.environ["LOTUS_040"]]
+    for cluster.binary in [*releases, LOTUS]:
         cluster.kill_nodes(signal_number=signal.SIGTERM)
         cluster.start_nodes()
         time.sleep(3)

@@ -180,7 +180,26 @@ pub struct StoredRecords {
     pub version: u64,
 }
 
+impl From<Vec<(String, Record)>> for StoredRecords {
+    fn from(records: Vec<(String, Record)>) -> Self {
+        Self { version: records.last().map_or(0, |(_, record)| record.version), records }
+    }
+}
+
 impl StoredRecords {
+    /// Returns the logins and instruments that are stored in the encoding of format 1.
+    pub fn list_format_1_records(&self) -> Vec<ReferenceRecord> {
+        let is_candidate = |key: &str| {
+            (key.strip_prefix(KEY_PREFIX))
+                .is_some_and(|it| it.starts_with("login/") || it.starts_with("instrument/"))
+        };
+        (self.records.iter().filter(|(key, _)| is_candidate(key)))
+            .map(|(_, record)| decode_value(record))
+            .filter(|record| !matches!(record, ReferenceRecord::Listing(_)))
+            .map(ReferenceRecord::upgrade_format)
+            .collect()
+    }
+
     pub(super) fn into_values(self) -> impl Iterator<Item = StoredValue> {
         let records = self
             .records

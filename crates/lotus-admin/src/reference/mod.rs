@@ -5,6 +5,7 @@ mod commit;
 mod directory;
 mod files;
 mod first_start;
+mod missing_rows;
 mod samples;
 
 pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
@@ -16,6 +17,7 @@ pub use commit::{
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};
 pub use first_start::load_initial_records;
+pub use missing_rows::{check_format_1_rows, check_missing_rows};
 pub use samples::record_sample_files;
 
 use crate::AdminClient;
@@ -31,27 +33,6 @@ use std::time::Duration;
 
 /// The most changes in the body of `POST /reference/changes`.
 pub const MAX_CHANGE_COUNT: usize = 1024;
-
-/// The most records that the error of [`check_missing_rows`] names.
-const MAX_NAMED_ROW_COUNT: usize = 10;
-
-/// Fails if a login or an instrument can trade in `directory`, and has no row in the files of `config`.
-/// Releases 0.2.0 and 0.3.0 kept those whose rows were deleted under 0.1.0, and only the operator can
-/// tell them from added ones.
-pub fn check_missing_rows(config: &ClusterConfig, directory: &Directory) -> Result<()> {
-    let keys = ReferenceFiles::load(config)?.list_missing_rows(directory);
-    let names = Vec::from_iter(keys.iter().take(MAX_NAMED_ROW_COUNT).map(ToString::to_string));
-    ensure!(
-        keys.is_empty(),
-        "the files beside {} have no row for {} active logins and instruments, such as {}; `lotus admin \
-         apply-files` lists them. Use `revoke-login` or `delist-instrument` for each that you had \
-         deleted, and then `lotus admin write-files` with that directory to keep the others",
-        config.path.display(),
-        keys.len(),
-        names.join(", ")
-    );
-    Ok(())
-}
 
 /// The answer to `GET /reference/versions`.
 #[derive(Serialize, Deserialize)]

@@ -1,11 +1,12 @@
 //! The upgrade from a release that has no peer protocol version in common with this one.
 //!
 //! Opening a data directory makes it unreadable for that release. A node therefore leaves it
-//! unchanged until most nodes run this release (`journal/format-3.md`).
+//! unchanged until most nodes run this release (`journal/format-3.md`), and the files of one have a
+//! row for everything that release 0.1.0 has left active.
 
 use super::options::{create_driver_options, create_node_options};
 use anyhow::{Context, Result, bail, ensure};
-use lotus_admin::Interrupt;
+use lotus_admin::{Interrupt, check_format_1_rows};
 use lotus_config::ClusterConfig;
 use lotus_driver::Driver;
 use lotus_journal::{ClusterId, FileSystem, Identity, OsFileSystem, StateFile};
@@ -59,7 +60,8 @@ impl PeerHandler for UpgradeEvidence {
 }
 
 /// If an incompatible release opened the data directory last, runs only the peer transport until
-/// most members have connected, here or at a peer. Returns false after a signal or a removal.
+/// most members have connected to this node or a peer whose files pass
+/// [`check_format_1_rows`]. Returns false after a signal or a removal.
 pub fn wait_for_majority(
     config: &ClusterConfig,
     node_id: u16,
@@ -78,6 +80,7 @@ pub fn wait_for_majority(
     let supervisor = root.start_supervisor("cluster", SupervisorOptions::default());
     let peers = Cluster::start(root.get_system(), &supervisor, options);
     let state_file = StateFile::new(Arc::new(OsFileSystem), directory, identity);
+    let row_error = check_format_1_rows(config, &state_file).err();
     if let Some(Layout { placement, joined_nodes, .. }) = Layout::read_saved(state_file) {
         peers.set_placement(placement, |node| joined_nodes[&node].peer_address);
     }
@@ -103,12 +106,17 @@ pub fn wait_for_majority(
         if is_removed {
             tracing::warn!("stopping, because this node was removed from the cluster");
             break;
-        } else if upgraded.len() > missing.len() || evidence.0.get() {
+        } else if upgraded.len() > missing.len() && row_error.is_none() || evidence.0.get() {
             break;
         } else if Instant::now() >= warning_time {
+            let cause = match &row_error {
+                Some(error) => format!("until another node has started, because {error:#}"),
+                None => {
+                    format!("until most nodes run {RELEASE}; nodes {missing:?} have not connected")
+                }
+            };
             tracing::warn!(
-                "waiting until most nodes run {RELEASE}; nodes {missing:?} have not connected, and \
-                 the previous release can still open this node's data directory"
+                "waiting {cause}. The previous release can still open this node's data directory"
             );
             warning_time += WARNING_INTERVAL;
         }

@@ -161,15 +161,17 @@ fn replays_the_history_of_format_4_and_keeps_its_quotes_stops_credit_and_roles()
     run_lotus("journal verify", venue.directory.path(), 0);
 }
 
+/// Returns the contents and the path of each file in the data directory of node 0.
+fn read_data_files(cluster: &LocalCluster) -> Vec<(Vec<u8>, std::path::PathBuf)> {
+    let paths = list_files(&cluster.get_config().nodes[0].data_directory);
+    Vec::from_iter(paths.into_iter().map(|path| (fs::read(&path).unwrap(), path)))
+}
+
 #[test]
 fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
     let directory = extract_cluster(FIXTURE_PATH);
     let cluster = LocalCluster::open(directory.path()).unwrap().with_executable(LOTUS);
-    let read_files = || {
-        let paths = list_files(&cluster.get_config().nodes[0].data_directory);
-        Vec::from_iter(paths.into_iter().map(|path| (fs::read(&path).unwrap(), path)))
-    };
-    let expected = read_files();
+    let expected = read_data_files(&cluster);
 
     cluster.start_node(0).unwrap();
 
@@ -180,7 +182,7 @@ fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
             .ok_or(text)
     });
     cluster.stop().unwrap();
-    assert!(read_files() == expected, "the node changed its data directory");
+    assert!(read_data_files(&cluster) == expected, "the node changed its data directory");
 }
 
 /// Makes the stopped node's data directory look like one that release 0.3.0 has opened last.
@@ -400,6 +402,37 @@ fn trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides()
     venue.run_operator_command("admin resume --all", 0);
     venue.run_command(&format!("order new buy AAPL 1 1 {RETRIES}"), 0);
     venue.assert_output(&create_sale("OLD"), 3, "halted");
+}
+
+/// The same cluster, after release 0.3.0 has upgraded it and added session 4, which has no row either.
+#[test]
+fn upgrades_no_node_of_format_3_while_a_record_of_format_1_has_no_row() {
+    let directory = extract_cluster("crates/lotus/tests/histories/format-3-deleted-rows.tar.gz");
+    let cluster = LocalCluster::open(directory.path()).unwrap().with_executable(LOTUS);
+    let expected_files = read_data_files(&cluster);
+
+    cluster.start().unwrap();
+
+    let logs = [0, 1, 2].map(|node| {
+        retry_until_ok(|| {
+            let text = fs::read_to_string(cluster.get_log_file(node)).unwrap();
+            let is_complete = text.matches("link is up").count() >= 2 && text.contains("waiting")
+                || text.contains("started");
+            if is_complete { Ok(text) } else { Err(text) }
+        })
+    });
+    cluster.stop().unwrap();
+    for text in logs {
+        assert!(text.contains("such as instrument OLD, session 3;"), "{text}");
+    }
+    assert!(read_data_files(&cluster) == expected_files, "the node changed its data directory");
+    for (name, row) in
+        [("logins.csv", format!("3,3,{}", "5a".repeat(32))), ("instruments.csv", "OLD,1,1".into())]
+    {
+        let path = directory.path().join(name);
+        fs::write(&path, format!("{}{row}\n", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    Venue::open(directory).assert_output("admin logins", 0, "\n3,3,active\n4,1,active\n");
 }
 
 #[test]
