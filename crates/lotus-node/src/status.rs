@@ -151,10 +151,10 @@ impl NodeStatus {
     /// lose its disk yet.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
         // A ledger that fails or hangs does so on all of its replicas, which must not take their
-        // gateways out of service.
+        // gateways out of service. Neither must a partition that waits for a vote or an operator.
         let can_serve = |partition: &PartitionStatus| {
             partition.replica.is_learner
-                || partition.phase.is_running()
+                || partition.phase != PartitionPhase::Rebuilding
                 || partition.stop_cause.is_some()
                 || partition.long_entry.is_some_and(|entry| entry.seconds >= MIN_HANG_SECONDS)
         };

@@ -1,20 +1,22 @@
 //! The state of a cluster, assembled from the `GET /status` answers of its nodes.
 
 mod files;
+mod links;
 mod partition;
 mod restrictions;
 mod tolerance;
 mod versions;
 
 pub use files::FileReport;
+pub use links::RelayedLink;
 pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
 pub use restrictions::MissingRestriction;
-pub use tolerance::RelayedLink;
 
 use crate::create::compute_placement;
 use crate::recovery::describe_conflict;
 use crate::{AdminClient, map_concurrently, merge_nodes};
 use anyhow::{Result, bail, ensure};
+use links::ImpairedLinks;
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_node::NodeStatus;
 use lotus_placement::Layout;
@@ -46,6 +48,8 @@ pub struct ClusterStatus {
     pub control: PartitionSummary,
     /// The newest layout of any node that answered.
     pub layout: Layout,
+    #[serde(skip)]
+    links: ImpairedLinks,
 }
 
 /// One node's answer.
@@ -173,15 +177,17 @@ impl ClusterStatus {
                 parsed_status: view.map(|view| view.status),
             });
         }
-        let summarize = |group| summarize_group(group, &layout, &nodes);
+        let answers = || nodes.iter().filter_map(|node| node.parsed_status.as_ref());
+        let memberships = answers().map(|status| &status.membership);
+        let links = ImpairedLinks::new(memberships, config.settings.order_deadline);
+        let summarize = |group| summarize_group(group, &layout, &nodes, &links);
         let partitions: Vec<_> = layout.placement.iterate_groups().map(summarize).collect();
         let is_trading = partitions.iter().all(|partition| partition.is_trading);
         let control = summarize(CONTROL_GROUP);
         let groups = || partitions.iter().chain([&control]);
         let tolerated_failure_count =
             groups().map(|group| group.tolerated_failure_count).min().unwrap_or(0);
-        let answers = nodes.iter().filter_map(|node| node.parsed_status.as_ref());
-        let gateway_count = answers.filter(|status| can_accept_logins(status)).count();
+        let gateway_count = answers().filter(|status| can_accept_logins(status)).count();
         let is_stoppable = |node: &&NodeReport| {
             node.parsed_status.as_ref().is_some_and(|status| {
                 let has_stalled_disk = partition::has_stalled_disk(status);
@@ -190,16 +196,51 @@ impl ClusterStatus {
                     && groups().all(|group| group.can_spare_node(node.id, has_stalled_disk))
             })
         };
-        let stoppable_nodes = nodes.iter().filter(is_stoppable).map(|node| node.id).collect();
-        Self {
+        let candidates = Vec::from_iter(nodes.iter().filter(is_stoppable).map(|node| node.id));
+        let mut status = Self {
             is_trading,
             tolerated_failure_count,
-            stoppable_nodes,
+            stoppable_nodes: Vec::new(),
             partitions,
             control,
             nodes,
             layout,
+            links,
+        };
+        status.stoppable_nodes =
+            candidates.into_iter().filter(|&node| status.check_links(node).is_ok()).collect();
+        status
+    }
+
+    /// Fails if orders have a path within `order_deadline` now, and the links of the other nodes
+    /// leave them none without `node`.
+    pub fn check_links(&self, node: u16) -> Result<()> {
+        for partition in self.partitions.iter().filter(|partition| partition.avoids_slow_link) {
+            ensure!(
+                partition.has_quorum_without(node),
+                "without node {node}, {} has no quorum whose round trips are below order_deadline",
+                partition.get_name()
+            );
         }
+        let gateways = || {
+            let answers = self.iterate_answers().filter(|(_, status)| can_accept_logins(status));
+            answers.map(|(report, _)| NodeId(report.id))
+        };
+        let reaches_partitions = |gateway, failed_nodes: &[NodeId]| {
+            self.partitions.iter().all(|partition| {
+                let hosts = partition.replicas.iter().map(|replica| NodeId(replica.node));
+                self.links.reaches_majority(gateway, hosts, failed_nodes)
+            })
+        };
+        let mut survivors = gateways().filter(|gateway| gateway.0 != node).peekable();
+        ensure!(
+            survivors.peek().is_none()
+                || survivors.any(|gateway| reaches_partitions(gateway, &[NodeId(node)]))
+                || !gateways().any(|gateway| reaches_partitions(gateway, &[])),
+            "without node {node}, each gateway's links to some partition are cut or slower than \
+             order_deadline"
+        );
+        Ok(())
     }
 
     /// Returns the standby site's lag as this site knows it, unless it knows none for some partition.

@@ -1,6 +1,7 @@
 //! The state of one replica group, merged from the answers of its nodes.
 
-use super::tolerance::{Redundancy, RelayedLink, list_relayed_links};
+use super::links::{ImpairedLinks, RelayedLink};
+use super::tolerance::Redundancy;
 use super::{DIVERGENCE_WARNING, NodeReport, format_variant};
 use lotus_days::WaitCause;
 use lotus_node::NodeStatus;
@@ -52,6 +53,9 @@ pub struct PartitionSummary {
     /// The links between its replicas that depend on a relay.
     #[serde(skip)]
     pub relayed_links: Vec<RelayedLink>,
+    /// Whether a link between its replicas exceeds `order_deadline`, and a quorum needs no such link.
+    #[serde(skip)]
+    pub(super) avoids_slow_link: bool,
     /// In order of preference as leader.
     pub replicas: Vec<ReplicaSummary>,
 }
@@ -341,6 +345,7 @@ pub(super) fn summarize_group(
     group: GroupId,
     layout: &Layout,
     nodes: &[NodeReport],
+    links: &ImpairedLinks,
 ) -> PartitionSummary {
     let get_status = |node: u16| nodes.get(usize::from(node))?.parsed_status.as_ref();
     let voters: Vec<_> = (layout.iterate_hosts(group))
@@ -433,11 +438,16 @@ pub(super) fn summarize_group(
             && !get_status(replica.node).is_some_and(has_stalled_disk)
     };
     let hosts = Vec::from_iter(replicas.iter().map(|replica| replica.node));
-    let relayed_links = list_relayed_links(&hosts, nodes);
+    let mut links = links.select_links(&hosts);
+    if group == CONTROL_GROUP {
+        // Its changes have no deadline.
+        links.slow_links.clear();
+    }
+    let relayed_links = links.list_relayed_links();
     let redundancy = leader_view.map(|leader| Redundancy {
         leader,
         working_nodes: replicas.iter().filter(is_working).map(|it| NodeId(it.node)).collect(),
-        relayed_links: &relayed_links,
+        links: &links,
     });
     let is_essential = |&node: &u16| {
         !redundancy.as_ref().is_some_and(|group| group.has_quorum_without(&[NodeId(node)]))
@@ -468,6 +478,8 @@ pub(super) fn summarize_group(
         term,
         commit_index,
         is_settled,
+        avoids_slow_link: !links.slow_links.is_empty()
+            && redundancy.as_ref().is_some_and(|group| group.has_quorum_without(&[])),
         tolerated_failure_count: redundancy.map_or(0, |group| group.count_tolerated_failures()),
         essential_nodes,
         relayed_links,
@@ -510,6 +522,7 @@ mod tests {
             tolerated_failure_count: 0,
             essential_nodes: Vec::new(),
             relayed_links: Vec::new(),
+            avoids_slow_link: false,
             replicas: states.map(create_replica).into(),
         }
     }

@@ -1,44 +1,15 @@
 //! Which failures a replica group survives. `lotus status` and `rolling-restart` both ask this.
 
-use super::NodeReport;
+use super::links::ImpairedLinks;
 use lotus_replication::GroupStatus;
 use lotus_types::NodeId;
-
-/// Two replicas that reach each other within `order_deadline` only through `relay`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RelayedLink {
-    /// The node that forwards their messages.
-    pub relay: u16,
-    /// The nodes of the replicas.
-    pub nodes: [u16; 2],
-}
-
-/// Returns the links between `hosts` of which neither end reports that it needs no relay.
-pub(super) fn list_relayed_links(hosts: &[u16], nodes: &[NodeReport]) -> Vec<RelayedLink> {
-    let iterate_links = |host: u16| {
-        let status = nodes.get(usize::from(host)).and_then(|node| node.parsed_status.as_ref());
-        status.into_iter().flat_map(|status| &status.membership.links)
-    };
-    let mut links = Vec::new();
-    for &host in hosts {
-        for link in iterate_links(host).filter(|link| hosts.contains(&link.node.0)) {
-            let Some(NodeId(relay)) = link.relay.filter(|_| !link.has_direct_fallback) else {
-                continue;
-            };
-            if !iterate_links(link.node.0).any(|it| it.node.0 == host && it.has_direct_fallback) {
-                links.push(RelayedLink { relay, nodes: [host, link.node.0] });
-            }
-        }
-    }
-    links
-}
 
 /// What a group with a leader depends on.
 pub(super) struct Redundancy<'a> {
     pub leader: &'a GroupStatus,
     /// The replicas with which the group can accept orders.
     pub working_nodes: Vec<NodeId>,
-    pub relayed_links: &'a [RelayedLink],
+    pub links: &'a ImpairedLinks,
 }
 
 impl Redundancy<'_> {
@@ -46,12 +17,7 @@ impl Redundancy<'_> {
     pub fn has_quorum_without(&self, failed_nodes: &[NodeId]) -> bool {
         let survivors =
             || self.working_nodes.iter().copied().filter(|node| !failed_nodes.contains(node));
-        let is_cut = |NodeId(first), NodeId(second)| {
-            self.relayed_links.iter().any(|link| {
-                failed_nodes.contains(&NodeId(link.relay))
-                    && [[first, second], [second, first]].contains(&link.nodes)
-            })
-        };
+        let is_cut = |first, second| !self.links.is_usable([first, second], failed_nodes);
         survivors().filter(|node| self.leader.voters.contains(node)).any(|candidate| {
             self.leader.is_quorum(survivors().filter(|&node| !is_cut(candidate, node)))
         })
@@ -108,8 +74,8 @@ mod tests {
                 paired_voters: convert_ids(paired_ids),
                 ..Default::default()
             };
-            let group =
-                Redundancy { leader, working_nodes: convert_ids(ready_ids), relayed_links: &[] };
+            let links = &ImpairedLinks::default();
+            let group = Redundancy { leader, working_nodes: convert_ids(ready_ids), links };
 
             assert_eq!(group.count_tolerated_failures(), expected);
         }
@@ -120,8 +86,8 @@ mod tests {
         for (voter_count, relay, expected) in [(3, 2, 0), (3, 7, 1), (5, 2, 2)] {
             let voters = Vec::from_iter((0..voter_count).map(NodeId));
             let leader = &GroupStatus { voters: voters.clone(), ..Default::default() };
-            let relayed_links = &[RelayedLink { relay, nodes: [1, 0] }];
-            let group = Redundancy { leader, working_nodes: voters, relayed_links };
+            let links = &ImpairedLinks { relays: [([0, 1], relay)].into(), ..Default::default() };
+            let group = Redundancy { leader, working_nodes: voters, links };
 
             assert_eq!(group.count_tolerated_failures(), expected, "{voter_count} {relay}");
             assert_eq!(group.has_quorum_without(&[NodeId(relay)]), expected > 0);

@@ -371,6 +371,7 @@ fn skips_no_command_with_the_vote_of_a_process_that_has_ended() {
         simulation.run_for(2 * SECOND)?;
 
         assert_eq!(get_phase(simulation, third), PartitionPhase::AwaitingSkip);
+        assert_eq!(simulation.nodes[third].check_readiness(), Ok(()));
         simulation.end_fault(&kill);
         simulation.wait_until_healthy()
     });

@@ -4,10 +4,13 @@ use crate::node_commands::{
     inject_link_fault, restart_with_reserve, start_venue, start_venue_with_spare_node,
 };
 use crate::venue::*;
-use lotus_admin::{ClusterStatus, LocalCluster, LocalClusterOptions};
+use lotus_admin::{ClusterStatus, LocalCluster, LocalClusterOptions, NodeFault, PeerDelay};
+use lotus_config::Settings;
 use lotus_testing::{list_files, run_tool, wait_until};
 use std::process::Command;
 use std::time::{Duration, Instant};
+
+const MATCHING: &[&str] = &["matching"];
 
 /// Waits until only `expected` are stoppable.
 #[track_caller]
@@ -25,6 +28,33 @@ fn calls_only_the_ends_of_a_relayed_link_stoppable() {
     let relay = inject_link_fault(&venue, "cut");
 
     wait_for_stoppable_nodes(&venue, &Vec::from_iter((0..3).filter(|&node| node != relay.0)));
+}
+
+#[test]
+fn stops_only_the_node_whose_round_trips_exceed_the_order_deadline() {
+    let venue = start_venue(|settings| settings.set("order_deadline", "100ms").unwrap());
+    let delays = [0, 1].map(|peer| PeerDelay { peer, delay_us: 200_000 }).into();
+
+    venue.cluster.get_admin_client(2).inject_fault(&NodeFault::SetPeerDelays { delays }).unwrap();
+
+    wait_for_stoppable_nodes(&venue, &[2]);
+    let command = "admin rolling-restart --node 0 --timeout 0 --command false";
+    wait_until(|| venue.run_operator_command(command, 1).contains("order_deadline"));
+}
+
+#[test]
+fn does_not_stop_the_relay_of_the_only_gateway() {
+    let venue = start_venue_with_roles(&[MATCHING, MATCHING, MATCHING, &["gateway"]]);
+    venue.wait_for_status(|status| status.stoppable_nodes == [0, 1, 2]);
+    let fault = NodeFault::SetBlockedPeers { inbound: vec![1, 2], outbound: vec![1, 2] };
+
+    venue.cluster.get_admin_client(3).inject_fault(&fault).unwrap();
+
+    venue.wait_for_status(|status| {
+        status.tolerated_failure_count == 1 && status.stoppable_nodes == [1, 2]
+    });
+    let command = "admin rolling-restart --node 0 --timeout 0 --command false";
+    wait_until(|| venue.run_operator_command(command, 1).contains("each gateway's links"));
 }
 
 #[test]
@@ -120,21 +150,28 @@ fn notices_a_hung_read_unasked() {
     venue.cluster.kill_nodes(&[2]).unwrap();
 }
 
-#[test]
-fn does_not_call_the_only_running_gateway_stoppable() {
+/// Starts one node for each of `roles`.
+fn start_venue_with_roles(roles: &[&[&str]]) -> Venue {
     let directory = tempfile::tempdir().unwrap();
     let options = LocalClusterOptions {
-        node_count: 3,
+        node_count: roles.len() as u16,
         partition_count: Some(1),
-        settings: create_test_settings(),
+        settings: Settings { fault_injection: true, ..create_test_settings() },
         reference_data: Default::default(),
     };
     let cluster = LocalCluster::create(directory.path(), &options).unwrap();
     let path = &cluster.get_config().path;
-    let text = std::fs::read_to_string(path).unwrap();
-    let text = text.replacen(r#"["matching", "gateway"]"#, r#"["matching"]"#, 2);
+    let text = roles.iter().fold(std::fs::read_to_string(path).unwrap(), |text, roles| {
+        // The space keeps a later replacement from matching this one.
+        text.replacen(r#"= ["matching", "gateway"]"#, &format!("=  {roles:?}"), 1)
+    });
     std::fs::write(path, text).unwrap();
-    let venue = Venue::open(directory);
+    Venue::open(directory)
+}
+
+#[test]
+fn does_not_call_the_only_running_gateway_stoppable() {
+    let venue = start_venue_with_roles(&[MATCHING, MATCHING, &["matching", "gateway"]]);
 
     let status = venue.wait_for_status(|status| {
         status.tolerated_failure_count == 1

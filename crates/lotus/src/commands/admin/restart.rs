@@ -164,6 +164,7 @@ fn wait_until_stoppable(
     let check_node = |status: &ClusterStatus, node| {
         check_readiness(status, stalls, node, Stage::BeforeStop)?;
         check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))?;
+        status.check_links(node)?;
         check_quorums(status, node)
     };
     // The first node would wait for ever for a stalled replica on a later one.
