@@ -1,6 +1,6 @@
 # After a second disk loss, a catch-up discards the last copy of entries that nobody can confirm
 
-Status: open only after a reboot, for which no fix exists
+Status: open only after a reboot, if every disk that had the terms is lost before a snapshot has recorded them. No fix exists for that
 
 - **Found by** a review of [the earlier fix](catch_up_discards_last_copy.md), and reproduced in the group simulation.
 - **Symptom.** Replica A is far behind. B loses its disk and recovers, and C loses its disk while B still backfills. The history between A's log and B's snapshot is then lost, as documented. The gap also included the last entries of A's log, whose commit A never learned. The books are right.
@@ -23,7 +23,9 @@ Status: open only after a reboot, for which no fix exists
   - While the position follows the log, the record has only its term, so the steady path stores nothing. Each full flush updates it before any write or message, and every change of the term or the voters causes one. A fence term or an override clears it in the same way.
   - 0.4.0 continues a record without updating the position. A start after it counts as a move, and drops the position.
   - Resuming needs a quorum that holds A's id. If both others have lost their memory before A starts, A cannot exclude that it has run elsewhere, which is the case of a reboot.
-- **Tests.** `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process`, `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
+- **Fifth fix, for entries of an earlier release.** A new snapshot extends its table backwards over all consecutive entries that the replica has, and later snapshots inherit that. This also restores the terms before a gap, once that is filled.
+  Cost: one such snapshot reads the first 100 KiB of each older entries file, and the files in which the term changes. What remains needs both disk losses before the first snapshot after the upgrade, or damage to those entries on every peer.
+- **Tests.** `records_the_terms_of_the_entries_before_a_snapshot_that_has_none` in `lotus-journal`, `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process`, `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
 
 ## Second reading
 

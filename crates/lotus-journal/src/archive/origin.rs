@@ -21,6 +21,12 @@ impl TermTable {
         (index >= self.first_index).then_some(end.term)
     }
 
+    /// Extends the table to `position`. Every entry between its end and that has the term of `position`.
+    pub fn append_position(&mut self, position: LogPosition) {
+        self.term_ends.pop_if(|end| end.term == position.term);
+        self.term_ends.push(position);
+    }
+
     /// Returns the part that starts at `first_index`, with at most `max_term_count` terms.
     pub fn select_from(&self, first_index: u64, max_term_count: usize) -> Self {
         let term_ends = self.term_ends.iter().copied().filter(|end| end.index >= first_index);
@@ -62,8 +68,7 @@ impl SnapshotOrigin {
         if self.get_end().is_none_or(|end| end.position.index != entry.index - 1) {
             self.terms = TermTable { first_index: entry.index, term_ends: Vec::new() };
         }
-        self.terms.term_ends.pop_if(|end| end.term == entry.term);
-        self.terms.term_ends.push(entry.get_position());
+        self.terms.append_position(entry.get_position());
         self.configuration = entry.configuration;
     }
 

@@ -15,7 +15,7 @@ use crate::format::{
 };
 use crate::open_file::OpenFile;
 use crate::read_window::{ReadWindow, WINDOW_SIZE};
-use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result, SnapshotOrigin};
+use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result, SnapshotOrigin, TermTable};
 
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshot-";
 const RECEIVED_FILE_NAME: &str = "received-snapshot.tmp";
@@ -142,7 +142,33 @@ impl Archive {
             end.index = index - 1;
         }
         origin.append_entry(&last_entry);
+        self.read_earlier_terms(&mut origin.terms)?;
         Ok(origin)
+    }
+
+    /// Extends `terms` backwards over the consecutive entries before it, which a snapshot of formats 1
+    /// to 3 or a gap had left out. Later snapshots inherit the result.
+    fn read_earlier_terms(&self, terms: &mut TermTable) -> Result<()> {
+        while terms.first_index > lock(&self.0.contents).expired_index + 1 {
+            let last_index = terms.first_index - 1;
+            let Some(file) = lock(&self.0.contents).find_file(last_index) else { break };
+            let mut earlier = TermTable { first_index: file.first_index, term_ends: Vec::new() };
+            let result = self.visit_entries(file.first_index, |entry| {
+                earlier.append_position(entry.get_position());
+                // Terms ascend, so the rest of the file has this term too.
+                if entry.index == last_index || entry.term == terms.term_ends[0].term {
+                    return ControlFlow::Break(());
+                }
+                ControlFlow::Continue(())
+            });
+            match result {
+                Err(error) if error.is_unavailable() => break,
+                result => result?,
+            }
+            terms.term_ends.iter().for_each(|&end| earlier.append_position(end));
+            *terms = earlier;
+        }
+        Ok(())
     }
 
     /// Returns the index and the origin of the newest readable snapshot up to `max_index`.

@@ -325,6 +325,25 @@ fn records_the_term_of_every_earlier_entry_in_a_snapshot_also_after_a_gap() {
 }
 
 #[test]
+fn records_the_terms_of_the_entries_before_a_snapshot_that_has_none() {
+    let disk = create_disk();
+    let archive = open(&disk).unwrap().get_archive(GROUP);
+    let terms = [(1, 1..=70), (2, 71..=71), (4, 72..=150), (5, 151..=3000), (7, 3001..=3100)];
+    let entries = terms.clone().map(|(term, indexes)| create_entries(indexes, term)).concat();
+    // Like one of formats 1 to 3, a snapshot that precedes its entry has no trailer.
+    archive.write_snapshot(3050, b"state").unwrap();
+    entries.chunks(70).for_each(|batch| archive.append(batch).unwrap());
+    assert_eq!(archive.find_last_origin(3050).unwrap(), Some((3050, SnapshotOrigin::default())));
+    assert!(find_files(&disk, "entries").len() > 3);
+
+    archive.write_snapshot(3100, b"later").unwrap();
+
+    let (_, origin) = archive.find_last_origin(3100).unwrap().unwrap();
+    let term_ends = terms.map(|(term, indexes)| LogPosition { term, index: *indexes.end() }).into();
+    assert_eq!(origin.terms, TermTable { first_index: 1, term_ends });
+}
+
+#[test]
 fn keeps_quarantined_entries_in_a_file_that_is_readable_under_its_original_name() {
     let (disk, entries) = (create_disk(), create_entries(1..=3, 1));
 
