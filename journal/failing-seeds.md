@@ -20,10 +20,6 @@ logged that login's attach only on its return. The checker allows for such a lat
 which refused it on resuming, and that socket's close counted as the start. A refused login is never attached, so it no longer interrupts the interval. A login without an answer still does.
 The test is `continues_an_interval_only_across_a_refused_login`.
 
-## Group seed 18,000,428,573
-
-It fails at `831df28b` too, and is no hang. After an override, a replica copies 616 entries at one for each message and sync, and reaches its floor just as the 5 s for progress end.
-
 ## Seed 201019, open: no order for 1 s after a leader's pause
 
 It failed at `e0b38106`. The leader paused 13 ms after another replica's node had restarted. That replica was elected 3 ms later, and refused orders for the remaining second. Its log shows no dispute about a digest.

@@ -6,7 +6,7 @@ use super::{Change, Control, Submission};
 use lotus_journal::DiskLevel;
 use lotus_replication::{Group, GroupStatus, Readiness, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
-use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_transport::{CONTROL_GROUP, GroupId, NodeState};
 use lotus_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -101,7 +101,11 @@ impl Hosting {
                 self.groups.insert(id, HostedGroup { group, last_sample: None, load: 0 });
             }
         }
+        let is_draining =
+            |node: &NodeId| layout.placement.get_node_state(*node) != NodeState::Active;
+        let draining_nodes = layout.placement.iterate_nodes().filter(is_draining).collect();
         for (&id, hosted) in &self.groups {
+            hosted.group.set_draining_nodes(draining_nodes);
             hosted.group.set_target_voters(layout.placement.get_voters(id));
             hosted.group.set_retiring_nodes(layout.iterate_retiring_nodes(id).collect());
         }

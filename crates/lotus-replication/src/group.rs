@@ -107,6 +107,13 @@ impl Group {
         self.address.wake();
     }
 
+    /// Declares the nodes that an operator is emptying. One of five voters on such a node, if it is down,
+    /// does not keep its vote for a replacement that is down too.
+    pub fn set_draining_nodes(&self, nodes: NodeSet) {
+        self.state.consensus.borrow_mut().set_draining_nodes(nodes);
+        self.address.wake();
+    }
+
     /// Returns whether this replica leads and has committed that its target voters are the only
     /// members. Every other node may then stop its replica. A change wakes the subscribers.
     pub fn is_settled(&self) -> bool {

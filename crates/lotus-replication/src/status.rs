@@ -84,7 +84,7 @@ pub struct HistoryStatus {
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
     /// Whether it recovered as a voter with a gap that a reachable voter may fill, unless every other
-    /// voter has a gap too, or a catch-up as a voter has left one that a reachable, ready voter can fill.
+    /// voter has a gap too, or that it is fetching from a retiring replica, or a catch-up as a voter has left one that a reachable, ready voter can fill.
     /// After an override, also whether it has yet to join fewer than three voters.
     pub is_restoring: bool,
 }
@@ -152,6 +152,12 @@ pub struct GroupStatus {
     /// `can_force_sole_voter`, `last_index` is that snapshot's.
     #[serde(default)]
     pub can_force_from_snapshot: bool,
+    /// The last entry that a catch-up has received, alone or in a snapshot, and may not have stored yet, or 0.
+    #[serde(default)]
+    pub pending_index: u64,
+    /// Whether the application has no state, and only entries or a snapshot of a peer can yield one.
+    #[serde(default)]
+    pub lacks_state: bool,
     /// The last entry that keeps its numbers after an override. Beyond the commit index, that is wrong
     /// if the group has [resumed](crate::Group::resume_without) without this replica.
     #[serde(default)]
@@ -190,6 +196,25 @@ impl GroupStatus {
             && (voters - target_set).is_empty()
             && running_nodes.is_quorum_of(target_set)
             && !running_nodes.is_quorum_of(voters)
+    }
+
+    /// Returns a key that is highest for the replica from which an override continues. Among equals a log
+    /// is better than a snapshot, which leaves a gap in the history.
+    pub fn get_survivor_rank(&self) -> impl Ord + use<> {
+        (self.last_term, self.last_index, !self.can_force_from_snapshot)
+    }
+
+    /// Returns whether an override makes this replica, the most recent one, the sole voter although
+    /// `running_nodes` are a majority.
+    pub fn must_become_sole_voter(&self, running_nodes: NodeSet) -> bool {
+        (self.can_force_from_snapshot && self.can_force_sole_voter)
+            || self.lacks_demoted_voter(running_nodes)
+    }
+
+    /// Returns whether it is still storing entries that none of the group's `replicas` has committed. An
+    /// override must wait, because `last_index` lacks them, and it would discard their snapshot.
+    pub fn is_storing_last_copy<'a>(&self, replicas: impl IntoIterator<Item = &'a Self>) -> bool {
+        replicas.into_iter().all(|replica| replica.commit_index < self.pending_index)
     }
 
     /// Returns whether the group has stopped because committed entries are lost.

@@ -98,6 +98,8 @@ pub(crate) struct Observation {
     pub(super) disk_levels: Vec<DiskLevel>,
     /// The nodes whose disks have been unfit for a new replica for `heal_delay`.
     pub(super) unfit_nodes: NodeSet,
+    /// The nodes that are up, but have sent no recent report for the current layout.
+    pub(super) unreported_nodes: NodeSet,
     /// The groups whose leader follows the current layout.
     pub(super) groups: BTreeMap<GroupId, GroupView>,
 }
@@ -226,6 +228,8 @@ impl Observer {
         // A host with an older layout would undo the move if it became the leader.
         let is_informed =
             |node: NodeId| health[node.get_index()] < Health::Up || get_report(node).is_some();
+        let unreported_nodes =
+            placement.iterate_nodes().filter(|&node| !is_informed(node)).collect();
         let groups = placement.iterate_all_groups().filter_map(|group| {
             let (&(leader, report), history) =
                 (leaders.get(&group.0)?, self.groups.get_mut(&group.0)?);
@@ -258,6 +262,6 @@ impl Observer {
         let unfit_nodes =
             self.unfit_times.iter().filter(|&(_, &time)| now - time >= self.heal_delay);
         let unfit_nodes = unfit_nodes.map(|(&node, _)| node).collect();
-        Observation { health, disk_levels, unfit_nodes, groups }
+        Observation { health, disk_levels, unfit_nodes, unreported_nodes, groups }
     }
 }

@@ -24,7 +24,7 @@ impl Draft<'_> {
         for group in groups {
             let mut voters = match self.find_replacement(group, &nodes) {
                 Some((source, target)) => self.replace_voter(group, source, target),
-                None => self.get_voters(group).to_vec(),
+                None => self.suspend_shrinking(group),
             };
             let placement = &self.layout.placement;
             let is_draining = |node: &NodeId| placement.get_node_state(*node) != NodeState::Active;

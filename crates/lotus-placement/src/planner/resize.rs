@@ -5,24 +5,28 @@
 
 use super::{Draft, Health, MAX_BUILDS_PER_NODE};
 use lotus_journal::DiskLevel;
-use lotus_transport::{GroupId, REPLICATION_FACTOR};
+use lotus_transport::{GroupId, NodeSet, NodeState, REPLICATION_FACTOR};
 use lotus_types::NodeId;
 use std::cmp::Reverse;
 
 impl Draft<'_> {
-    /// Returns whether a group has yet to get that target. It changes none while a group has no
-    /// leader, because the builds in progress are then unknown.
+    /// Returns whether a group has yet to get that target. One without a leader keeps its own. None changes
+    /// while the report of a possible leader is missing, because the builds in progress are then unknown.
     pub(super) fn resize_groups(&mut self, replica_count: usize) -> bool {
-        let mut groups = Vec::from_iter(self.layout.placement.iterate_groups());
-        if !groups.iter().all(|group| self.observation.groups.contains_key(group)) {
+        let (mut groups, leaderless_groups): (Vec<_>, Vec<_>) = (self.layout.placement)
+            .iterate_groups()
+            .partition(|group| self.observation.groups.contains_key(group));
+        let hosts = leaderless_groups.iter().flat_map(|&group| self.layout.iterate_hosts(group));
+        if !(NodeSet::from_iter(hosts) & self.observation.unreported_nodes).is_empty() {
             return true;
         }
         // A cluster that was created with fewer nodes keeps its voter count.
         groups.retain(|&group| {
             let count = self.get_voters(group).len();
-            count >= REPLICATION_FACTOR && count != replica_count
+            let is_suspended = count == replica_count + 1 && self.has_dead_draining_replica(group);
+            count >= REPLICATION_FACTOR && count != replica_count && !is_suspended
         });
-        let mut is_pending = false;
+        let mut is_pending = !leaderless_groups.is_empty();
         for group in groups {
             let voters = match self.get_voters(group).len() < replica_count {
                 true => self.select_more_voters(group, replica_count),
@@ -42,6 +46,25 @@ impl Draft<'_> {
             self.set_target(group, voters);
         }
         is_pending
+    }
+
+    /// Returns the voters of `group`, and a running retiring replica if a dead voter keeps that from leaving.
+    /// Retiring replicas are released together, so a dead one whose node is draining would wait too.
+    pub(super) fn suspend_shrinking(&self, group: GroupId) -> Vec<NodeId> {
+        let voters = self.get_voters(group);
+        let is_blocked = voters.len() == REPLICATION_FACTOR
+            && voters.iter().any(|&node| self.observation.is_dead(node))
+            && self.has_dead_draining_replica(group);
+        let mut nodes = self.layout.iterate_retiring_nodes(group);
+        let kept_node = nodes.find(|&node| is_blocked && self.is_usable(node, Health::Up));
+        voters.iter().copied().chain(kept_node).collect()
+    }
+
+    fn has_dead_draining_replica(&self, group: GroupId) -> bool {
+        self.layout.iterate_retiring_nodes(group).any(|node| {
+            self.observation.is_dead(node)
+                && self.layout.placement.get_node_state(node) != NodeState::Active
+        })
     }
 
     /// Returns `None` if the usable nodes would give one zone a majority.

@@ -185,6 +185,44 @@ fn grows_to_five_voters_heals_them_and_shrinks_to_one_per_zone() {
 }
 
 #[test]
+fn resizes_the_other_groups_while_one_has_no_leader() {
+    let mut model = Model::new(9, 3);
+    let old_voters = model.layout.placement.get_voters(GroupId(0)).to_vec();
+    model.down_nodes.extend([old_voters[0].0, old_voters[1].0]);
+    model.replica_count = 5;
+
+    model.run_for(120);
+
+    let placement = &model.layout.placement;
+    assert_eq!(placement.get_voters(GroupId(0)), old_voters);
+    for voters in placement.iterate_groups().map(|group| placement.get_voters(group)) {
+        let is_leaderless = old_voters[..2].iter().all(|node| voters.contains(node));
+        assert_eq!(voters.len(), if is_leaderless { 3 } else { 5 }, "{voters:?}");
+    }
+}
+
+#[test]
+fn releases_a_dead_draining_replica_of_a_shrinking_group_that_keeps_a_dead_voter() {
+    let mut model = Model::with_group_count(5, 3, 1);
+    model.replica_count = 5;
+    model.run_for(30);
+    // Node 2 is alone in its zone, so it stays a voter.
+    model.down_nodes.extend([2, 4]);
+    model.replica_count = 3;
+    model.run_for(30);
+    assert_eq!(model.list_groups(4), [GroupId(0)]);
+
+    model.add_node(1);
+    model.apply_change(LayoutChange::SetNodeState(NodeId(4), NodeState::Draining));
+    model.run_for(30);
+
+    assert_eq!(model.list_groups(4), []);
+    model.down_nodes.remove(&2);
+    model.run_for(30);
+    assert_eq!(model.layout.iterate_hosts(GroupId(0)).count(), 3);
+}
+
+#[test]
 fn keeps_three_voters_while_five_would_give_a_zone_a_majority() {
     let mut model = Model::new(4, 3);
     model.add_node(0);

@@ -58,6 +58,14 @@ impl Backfill {
         self.iterate_missing_ranges().next().is_none() && !self.coverage.has_damage
     }
 
+    /// Returns whether a snapshot or the start of the history, and the entries after it, reach `index`.
+    pub fn can_rebuild_state(&self, index: u64) -> bool {
+        let Coverage { first_index, gaps, .. } = &self.coverage;
+        let snapshot_index = self.snapshots.iter().copied().rfind(|&it| it <= index);
+        (snapshot_index.or((*first_index == 1).then_some(0)))
+            .is_some_and(|start_index| gaps.iter().all(|gap| *gap.end() <= start_index))
+    }
+
     /// Iterates over the gaps that are not lost.
     pub fn iterate_missing_ranges(&self) -> impl Iterator<Item = &RangeInclusive<u64>> {
         (self.coverage.gaps.iter()).filter(|gap| !self.lost_gaps.contains(gap))
@@ -86,6 +94,12 @@ impl Backfill {
         !nodes.is_empty()
             && !self.coverage.has_damage
             && self.iterate_missing_ranges().all(is_shared)
+    }
+
+    /// Returns whether a gap is missing for which no transfer has failed yet.
+    pub fn has_untried_gap(&self) -> bool {
+        self.iterate_missing_ranges()
+            .any(|indexes| self.unfilled_gaps.iter().all(|gap| gap.indexes != *indexes))
     }
 
     fn find_recorded_nodes(&self, indexes: &RangeInclusive<u64>) -> NodeSet {

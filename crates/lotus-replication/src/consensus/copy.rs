@@ -2,7 +2,8 @@
 //!
 //! The copy overwrites uncommitted entries without a leader's authority, so every chunk is checked
 //! against the current log, and a truncation raises the term to fence any leader that this replica
-//! has acknowledged the truncated entries to. One chunk is outstanding at a time.
+//! has acknowledged the truncated entries to. One chunk is outstanding at a time. Its request does not
+//! wait for the write of the previous one, because only the durable log counts towards the floor.
 
 use lotus_journal::LogPosition;
 use lotus_types::NodeId;
@@ -36,8 +37,7 @@ impl Copier {
     }
 
     pub fn advance_copy(&mut self, core: &mut Core, transfers: &Transfers) {
-        let (needs_copy, is_durable) =
-            (needs_copy(core, transfers), core.persistence.is_state_durable(&core.raft));
+        let needs_copy = needs_copy(core, transfers);
         let previous = core.raft.get_log().get_last_position();
         let Some(floor) = core.gate.get_floor().filter(|_| needs_copy) else {
             self.copy = None;
@@ -45,7 +45,9 @@ impl Copier {
         };
         let new_copy = LogCopy { source: floor.holder, previous, request_ticks: None };
         let copy = self.copy.get_or_insert(new_copy);
-        if copy.request_ticks.is_none() && is_durable {
+        let has_capacity = core.persistence.is_state_durable(&core.raft)
+            || !core.persistence.is_backlogged(&core.env, &core.raft);
+        if copy.request_ticks.is_none() && has_capacity {
             copy.request_ticks = Some(0);
             let (source, previous) = (copy.source, copy.previous);
             let (nonce, floor) = (floor.nonce, floor.position);

@@ -169,7 +169,7 @@ pub fn find_leaving_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> 
         return node.filter(|_| resizing::can_spare_pair(core, transfers, pair));
     }
     if voters.len() <= target_set.len() {
-        return None;
+        return resizing::find_unreplaceable_voter(core);
     }
     let (surplus, available) = (voters - target_set, core.peers.select_nodes(Peer::is_available));
     if let Some(node) = (surplus - available).iter().next() {

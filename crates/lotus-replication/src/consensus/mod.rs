@@ -117,6 +117,7 @@ impl Consensus {
         self.recovery.loss = old.recovery.loss.restart();
         self.core.env.cluster_evidence = old.core.env.cluster_evidence;
         self.core.peers.set_retiring_nodes(old.core.peers.get_retiring_nodes());
+        self.core.peers.draining_nodes = old.core.peers.draining_nodes;
         self.core.peers.zones = old.core.peers.zones;
         self.transfers.await_updates(&mut self.core, &old.transfers);
         self.transfers.backfill = old.transfers.backfill.restart();
@@ -491,6 +492,10 @@ impl Consensus {
         self.transfers.update_lost_gaps(&self.core);
     }
 
+    pub fn set_draining_nodes(&mut self, nodes: NodeSet) {
+        self.core.peers.draining_nodes = nodes;
+    }
+
     /// Reports the zone of each node, by id.
     pub fn set_zones(&mut self, zones: impl IntoIterator<Item = u16>) {
         self.core.peers.zones.clear();
@@ -612,7 +617,8 @@ impl Consensus {
     }
 
     pub fn get_status(&self) -> GroupStatus {
-        reporting::get_status(&self.core, &self.transfers, &self.handover, &self.recovery)
+        let Self { core, transfers, handover, recovery, is_eligible, .. } = self;
+        reporting::get_status(core, transfers, handover, recovery, *is_eligible)
     }
 
     pub fn get_history_status(&self) -> HistoryStatus {

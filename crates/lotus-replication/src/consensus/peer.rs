@@ -162,6 +162,8 @@ pub(super) struct Peers {
     replicas: NodeSet,
     /// The former voters whose replicas still run, because they may hold the last copy of an entry.
     retiring_nodes: NodeSet,
+    /// The nodes that an operator is emptying. Safety never depends on them.
+    pub draining_nodes: NodeSet,
     /// The zone of each node, by id. Safety never depends on it.
     pub zones: Vec<u16>,
 }
@@ -194,6 +196,7 @@ impl Peers {
             replicas: NodeSet::default(),
             zones: Vec::new(),
             retiring_nodes: NodeSet::default(),
+            draining_nodes: NodeSet::default(),
         }
     }
 

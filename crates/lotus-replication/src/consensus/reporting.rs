@@ -28,6 +28,7 @@ pub fn get_status(
     transfers: &Transfers,
     handover: &Handover,
     recovery: &Recovery,
+    is_eligible: bool,
 ) -> GroupStatus {
     let log = core.raft.get_log();
     let (recovery_phase, mut waiting_for) = match recovery.get_recovery_progress(core) {
@@ -82,6 +83,8 @@ pub fn get_status(
             .is_some_and(|summary| !forcing::is_floor_held(core, &summary)),
         can_force_sole_voter,
         can_force_from_snapshot: forcing::can_force_from_snapshot(core, transfers),
+        pending_index: transfers.find_pending_index(core).unwrap_or(0),
+        lacks_state: !is_eligible && !transfers.backfill.can_rebuild_state(last.index),
         can_resume_without: recovery.find_excusable_nodes(core).is_some(),
         majority_position: forcing::compute_majority_position(core),
         has_moved: core.lineage.has_moved,
@@ -144,7 +147,13 @@ fn is_restoring(core: &Core, Transfers { backfill, .. }: &Transfers) -> bool {
         peers().any(|peer| peer.readiness != Readiness::Backfilling)
             && !backfill.have_same_gaps(sources.collect())
     };
-    (backfill.is_restoring() && may_fill_gap())
+    // A retiring replica does not report whether it is complete, so only a transfer can show that.
+    let may_retiring_replica_fill_gap = || {
+        let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
+        !(core.peers.get_retiring_nodes() & reachable_nodes).is_empty()
+            && backfill.has_untried_gap()
+    };
+    (backfill.is_restoring() && (may_fill_gap() || may_retiring_replica_fill_gap()))
         || (backfill.has_catch_up_gap() && peers().any(is_complete))
 }
 

@@ -1,6 +1,6 @@
 //! The last phase of a seed: voters fail permanently during faults, and an operator forces the rest.
 
-use lotus_journal::Entry;
+use lotus_journal::{Entry, LogPosition};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -10,8 +10,9 @@ use super::faults::{Fault, FaultPlan};
 use super::parameters::ELECTION_TIMEOUT;
 use super::world::{PROGRESS_TIMEOUT, World};
 use super::{Failure, ViolationKind};
+use crate::chunk::ArchiveUpdate;
 use crate::configuration::ConfigurationExt;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, Effect};
 use lotus_types::NodeId;
 
 /// The events with faults before the permanent failure, at most.
@@ -104,14 +105,21 @@ impl World {
         Ok(std::mem::replace(&mut self.nodes[node].disk.archive, current))
     }
 
+    /// Returns the last entry of a snapshot that `node` will have beyond its log.
+    fn predict_detached_position(&mut self, node: usize) -> Result<Option<LogPosition>, Failure> {
+        let position = self.predict_archive(node)?.get_detached_snapshot().map(|end| end.position);
+        Ok(position.filter(|&it| !self.get_survivor(node).get_log().contains_position(it)))
+    }
+
     /// Returns how many committed entries the most recent survivor has, with those of its pending jobs.
     /// Returns `None` if only a restore helps: it has no log, or a damaged entry after its newest snapshot.
     fn count_surviving_entries(&mut self, survivors: &[usize]) -> Result<Option<usize>, Failure> {
-        if let [node] = *survivors
-            && let Some(end) = self.predict_archive(node)?.get_detached_snapshot()
-            && !self.get_survivor(node).get_log().contains_position(end.position)
-        {
-            return Ok(Some(end.position.index as usize));
+        let mut snapshot_end = None;
+        for &node in survivors {
+            snapshot_end = snapshot_end.max(self.predict_detached_position(node)?);
+        }
+        if let (Some(end), [_]) = (snapshot_end, survivors) {
+            return Ok(Some(end.index as usize));
         }
         let logs = survivors.iter().map(|&node| self.get_survivor(node).get_log());
         let commit = logs.map(|log| log.get_commit_position()).max().unwrap_or_default();
@@ -130,7 +138,10 @@ impl World {
             candidates.push((last.max(archive.get_last_position()), node, archive));
         }
         let best = candidates.into_iter().max_by_key(|(last, ..)| *last);
-        let (_, node, archive) = best.expect("a node survives");
+        let (last, node, archive) = best.expect("a node survives");
+        if let Some(end) = snapshot_end.filter(|&end| end > last) {
+            return Ok(Some(end.index as usize));
+        }
         let (replica, archived_index) =
             (self.get_survivor(node), archive.get_last_position().index);
         let can_continue = !replica.list_voters().is_empty() && archive.can_rebuild(archived_index);
@@ -169,9 +180,24 @@ impl World {
     /// Returns the survivor that the operator's command makes the sole voter, if any.
     fn find_sole_voter(&self, survivors: &[usize]) -> Option<usize> {
         let statuses = survivors.iter().map(|&node| (node, self.get_survivor(node).get_status()));
-        let (node, best) = statuses.max_by_key(|(_, it)| (it.last_term, it.last_index))?;
+        let (node, best) = statuses.max_by_key(|(_, status)| status.get_survivor_rank())?;
         let running_nodes = survivors.iter().map(|&node| NodeId(node as u16)).collect();
-        (survivors.len() == 1 || best.lacks_demoted_voter(running_nodes)).then_some(node)
+        (survivors.len() == 1 || best.must_become_sole_voter(running_nodes)).then_some(node)
+    }
+
+    /// Returns whether the operator's command waits for a job of one of the `survivors`. Unlike the real
+    /// command it waits only for a snapshot, which keeps the replicas' own rule for pending entries tested.
+    fn must_await_snapshot(&self, survivors: &[usize]) -> bool {
+        let statuses =
+            Vec::from_iter(survivors.iter().map(|&node| self.get_survivor(node).get_status()));
+        survivors.iter().zip(&statuses).any(|(&node, status)| {
+            let mut jobs = self.nodes[node].running.iter().flat_map(|running| &running.jobs);
+            let has_snapshot = self.nodes[node].disk.archive.get_detached_snapshot().is_some()
+                || jobs.any(|(_, job, _)| {
+                    matches!(job, Effect::UpdateArchive { update: ArchiveUpdate::Snapshot(..), .. })
+                });
+            has_snapshot && status.is_storing_last_copy(&statuses)
+        })
     }
 
     /// Forces each survivor that accepts it, as the operator's command does, until all commit again.
@@ -188,6 +214,7 @@ impl World {
                         && commit.term == replica.get_term()
                 })
         };
+        self.run_until(PROGRESS_TIMEOUT, |world| !world.must_await_snapshot(survivors))?;
         while self.now < deadline {
             let sole_voter = self.find_sole_voter(survivors);
             for &node in sole_voter.as_ref().map_or(survivors, std::slice::from_ref) {

@@ -51,9 +51,13 @@ fn keeps_entries_in_an_override_that_a_job_of_a_crashed_process_has_archived() {
 }
 
 #[test]
-#[should_panic(expected = "LostEntry")]
-fn known_issue_crash_in_forced_recovery_discards_snapshot() {
-    run_seed(21_000_032_324, SimulationOptions::default()).unwrap_or_else(|v| panic!("{v}"));
+fn forces_a_majority_from_the_newest_snapshot_of_its_damaged_survivors() {
+    assert_eq!(run_seed(21_000_032_324, SimulationOptions::default()).err(), None);
+}
+
+#[test]
+fn copies_a_long_log_after_an_override_without_waiting_for_each_sync() {
+    assert_eq!(run_seed(18_000_428_573, SimulationOptions::default()).err(), None);
 }
 
 #[test]

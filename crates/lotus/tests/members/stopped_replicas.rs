@@ -85,5 +85,5 @@ fn warns_that_a_partition_without_a_leader_delays_a_change_of_replicas() {
 
     let text = venue.run_operator_command("admin set replicas=5 --without-partitions 0", 0);
 
-    assert!(text.contains("number of replicas while partitions [0] have no leader"), "{text}");
+    assert!(text.contains("partitions [0] keep their number of replicas while"), "{text}");
 }

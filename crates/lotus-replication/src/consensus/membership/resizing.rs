@@ -68,6 +68,16 @@ pub(super) fn find_surplus_pair(core: &Core) -> Option<NodeSet> {
     (is_shrinking && core.env.cluster_version >= JOINT_RESIZE_VERSION).then_some(surplus)
 }
 
+/// Returns one of five voters whose draining node is unreachable, like every target voter that could take
+/// its vote. A quorum of the other four has three nodes too, so its removal costs no tolerance.
+pub(super) fn find_unreplaceable_voter(core: &Core) -> Option<NodeId> {
+    let (voters, target_set) = (core.peers.get_voters(), core.peers.get_target_set());
+    let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
+    let has_successor = !((target_set - voters) & reachable_nodes).is_empty();
+    let nodes = (voters - target_set - reachable_nodes) & core.peers.draining_nodes;
+    nodes.iter().next().filter(|_| count_voters(core) == (5, 5) && !has_successor)
+}
+
 /// The remaining voters need not be complete if both of `pair` have failed.
 pub(super) fn can_spare_pair(core: &Core, transfers: &Transfers, pair: NodeSet) -> bool {
     let remaining_voters = core.peers.get_voters() - pair;

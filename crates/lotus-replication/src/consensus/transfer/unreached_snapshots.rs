@@ -62,6 +62,14 @@ impl Transfers {
         })
     }
 
+    /// Returns the last entry that a pending update may add to the archive, or as part of a snapshot.
+    pub fn find_pending_index(&self, core: &Core) -> Option<u64> {
+        let may_store_snapshot = self.has_pending_update()
+            && !self.has_snapshot_before_override(core, core.raft.get_term());
+        let snapshot_index = may_store_snapshot.then_some(self.unreached_snapshots.last_index);
+        snapshot_index.max(self.find_bypassed_index())
+    }
+
     /// Archives the `entry` of an override after the detached snapshot. Until that has ended, the
     /// replica takes no part in any term.
     pub fn attach_snapshot(&mut self, core: &mut Core, entry: Entry) {

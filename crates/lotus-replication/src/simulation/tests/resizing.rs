@@ -91,6 +91,24 @@ fn keeps_three_voters_through_a_restart_while_the_fifth_replica_catches_up() {
 }
 
 #[test]
+fn removes_a_dead_draining_voter_during_growth_although_only_a_dead_node_could_take_its_vote() {
+    for (version, is_draining) in [(4, true), (5, true), (5, false)] {
+        let mut scenario = Scenario::start_with_version(3, version);
+        scenario.inject(&[Crash(2)]);
+        scenario.deliver_target(&[0, 1, 5, 3, 4], [0, 1, 3, 5]);
+        let draining_nodes = is_draining.then_some(NodeId(2)).into_iter().collect();
+        scenario.0.get_running(0).consensus.set_draining_nodes(draining_nodes);
+
+        let gap = scenario.measure_longest_gap(10 * ELECTION_TIMEOUT);
+
+        let expected = if is_draining { 0b101011 } else { 0b101111 };
+        assert_eq!(scenario.list_steps().last(), Some(&(expected, 0)));
+        assert!(gap < ELECTION_TIMEOUT / 5, "no commit for {gap:?}");
+        scenario.finish();
+    }
+}
+
+#[test]
 fn gives_four_voters_a_fifth_that_can_only_vote() {
     let mut scenario = Scenario::start_with_spares(4);
     scenario.set_target(&[0, 1, 2, 3, 4]);

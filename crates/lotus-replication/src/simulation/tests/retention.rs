@@ -184,6 +184,35 @@ fn start_with_lost_gap() -> Scenario {
 }
 
 #[test]
+fn is_restored_after_a_restart_only_once_it_has_the_entries_that_a_retiring_replica_can_send() {
+    for has_entries in [true, false] {
+        let mut scenario = Scenario::start_with(|parameters| {
+            (parameters.snapshot_interval, parameters.spare_count) = (1500, 1);
+        });
+        scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+        scenario.change_voters(&[0, 1, 3]);
+        scenario.inject(&[Kill(1)]);
+        for node in (0..4).filter(|&node| node != 2 || !has_entries) {
+            scenario.0.nodes[node].disk.archive.entries.retain(|&index, _| index >= 1500);
+        }
+        scenario.inject(&[SetCut(2, 0, true), SetCut(2, 3, true)]);
+        for node in [0, 3] {
+            scenario.0.get_running(node).consensus.set_retiring_nodes(NodeId(2).into());
+            scenario.0.report_coverage(node);
+        }
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.inject(&[Start(1)]);
+        scenario.0.get_running(1).consensus.set_retiring_nodes(NodeId(2).into());
+
+        scenario.wait_until(30 * ELECTION_TIMEOUT, |world| {
+            world.get_consensus(1).unwrap().get_status().is_restored()
+        });
+
+        assert_eq!(scenario.0.nodes[1].disk.archive.get_coverage().gaps.is_empty(), has_entries);
+    }
+}
+
+#[test]
 fn counts_no_gap_as_lost_while_a_retiring_replica_is_empty() {
     let mut scenario = start_with_lost_gap();
     scenario.inject(&[Wipe(3), Start(3)]);

@@ -1,6 +1,8 @@
 //! Overrides that discard the history of a snapshot.
 
 use super::*;
+use crate::chunk::ArchiveUpdate;
+use crate::consensus::Effect;
 
 /// Returns a group in which node 1 has stored the snapshot at the returned index, and none of the
 /// entries before it. The other nodes have crashed, and node 2 has an old disk.
@@ -11,15 +13,7 @@ fn start_with_interrupted_catch_up() -> (Scenario, u64) {
 
 /// Also returns the entries that had committed, of which the checker keeps those in the log of node 1.
 fn start_with_received_snapshot() -> (Scenario, u64, Vec<(lotus_journal::Entry, u64)>) {
-    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
-    scenario.stop_load();
-    scenario.inject(&[RequestCheckpoint(1)]);
-    scenario.advance(ELECTION_TIMEOUT);
-    let last_index = scenario.get_status(1).last_index;
-    scenario.inject(&[SaveDisk(2), Crash(1)]);
-    scenario.0.is_proposing = true;
-    scenario.advance(10 * ELECTION_TIMEOUT);
-    scenario.inject(&[Start(1)]);
+    let (mut scenario, last_index) = start_catch_up();
     let find_index = |world: &World| world.nodes[1].disk.archive.find_last_snapshot_index();
     scenario.wait_until(ELECTION_TIMEOUT, |world| find_index(world) > last_index);
     scenario.0.get_running(1).jobs.clear();
@@ -30,10 +24,55 @@ fn start_with_received_snapshot() -> (Scenario, u64, Vec<(lotus_journal::Entry, 
     (scenario, snapshot_index, committed)
 }
 
+/// Returns a group in which node 1 has just started, and lacks the entries after the returned index.
+fn start_catch_up() -> (Scenario, u64) {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    scenario.stop_load();
+    scenario.inject(&[RequestCheckpoint(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let last_index = scenario.get_status(1).last_index;
+    scenario.inject(&[SaveDisk(2), Crash(1)]);
+    scenario.0.is_proposing = true;
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    scenario.inject(&[Start(1)]);
+    (scenario, last_index)
+}
+
+#[test]
+fn keeps_a_snapshot_that_a_slow_disk_stores_only_after_the_command_has_started() {
+    for faults in [&[][..], &[RestartProcess(1)]] {
+        let (mut scenario, _) = start_catch_up();
+        let find_index = |world: &World| {
+            world.nodes[1].running.as_ref()?.jobs.iter().find_map(|(_, job, _)| match job {
+                Effect::UpdateArchive { update: ArchiveUpdate::Snapshot(part, _), .. } => {
+                    (part.offset > 0).then_some(part.index)
+                }
+                _ => None,
+            })
+        };
+        scenario.wait_until(ELECTION_TIMEOUT, |world| find_index(world).is_some());
+        let index = find_index(&scenario.0).unwrap();
+        scenario.0.delay_jobs(1, 10 * ELECTION_TIMEOUT);
+        scenario.inject(&[Crash(0), RollBack(2), Start(2)]);
+        scenario.inject(faults);
+        scenario.0.checker.committed.truncate(index as usize);
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        assert!(scenario.get_status(2).can_force_recovery);
+
+        scenario.0.force_survivors(&[1, 2]).unwrap();
+
+        assert!(scenario.0.nodes[1].disk.archive.snapshots.contains_key(&index));
+    }
+}
+
 #[test]
 fn discards_the_snapshot_of_an_interrupted_catch_up_at_an_override() {
     for survivors in [&[1, 2][..], &[2]] {
         let (mut scenario, index) = start_with_interrupted_catch_up();
+        // The majority continues from a log, as it does if the snapshot is unreadable.
+        if survivors.contains(&1) {
+            scenario.0.apply_input(1, |it, _| it.set_detached_snapshot(None)).unwrap();
+        }
         scenario.inject(&[SetPaused(1, !survivors.contains(&1))]);
         if survivors.contains(&2) {
             scenario.inject(&[Start(2)]);
@@ -218,25 +257,23 @@ fn forces_a_sole_voter_from_a_snapshot_of_which_only_the_fork_is_known() {
     assert!(archive.snapshots.contains_key(&index));
 }
 
-/// The snapshot is valid, but has no terms, and precedes an override that the node's term shows.
+/// With an override, the snapshot may be of a discarded history, because it has no terms.
 #[test]
-#[should_panic(expected = "the sole voter has no state")]
-fn known_issue_damaged_survivor_rebuilds_forever() {
-    let (mut scenario, _) = start_with_detached_snapshot(180);
-    scenario.inject(&[Crash(1)]);
-    let disk = &mut scenario.0.nodes[1].disk;
-    disk.archive.origins.clear();
-    disk.hard_state.term = lotus_journal::get_next_fork_term(disk.hard_state.term);
-    scenario.inject(&[Start(1)]);
-    scenario.advance(3 * ELECTION_TIMEOUT);
-    // The override may lose whatever the survivor has set aside.
-    let last_index = scenario.get_status(1).last_index;
-    scenario.0.checker.committed.truncate(last_index as usize);
+fn reports_that_a_survivor_without_a_usable_snapshot_lacks_a_state() {
+    for (has_override, is_eligible) in [(true, false), (false, false), (true, true)] {
+        let (mut scenario, _) = start_with_detached_snapshot(180);
+        scenario.inject(&[Crash(1)]);
+        let disk = &mut scenario.0.nodes[1].disk;
+        disk.archive.origins.clear();
+        if has_override {
+            disk.hard_state.term = lotus_journal::get_next_fork_term(disk.hard_state.term);
+        }
 
-    scenario.0.force_survivors(&[1]).unwrap();
+        scenario.inject(&[Start(1), SetEligible(1, is_eligible)]);
+        scenario.advance(3 * ELECTION_TIMEOUT);
 
-    let archive = &scenario.0.nodes[1].disk.archive;
-    assert!(archive.can_rebuild(archive.get_last_position().index), "the sole voter has no state");
+        assert_eq!(scenario.get_status(1).lacks_state, has_override && !is_eligible);
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@ mod survivors;
 mod unconfirmed;
 
 use self::survivors::{
-    Survivor, find_sole_voters, find_survivors, find_unrecoverable_partitions, list_replicas,
+    Survivor, find_sole_voters, find_stateless_partitions, find_storing_replicas, find_survivors,
+    find_unrecoverable_partitions, list_replicas,
 };
 use self::unconfirmed::{Choice, resolve_requests};
 use crate::commands::UsageError;
@@ -94,18 +95,65 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     if let Some(id) = arguments.partitions.iter().find(|id| **id >= count) {
         bail!(UsageError(format!("--partition {id} is not below the partition count {count}")));
     }
-    let status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    let status = wait_for_pending_entries(config, arguments)?;
     status.check_recoveries()?;
-    if arguments.majority_lost {
-        return force_survivors(config, arguments, &status);
+    let mut stateless_ids = find_stateless_partitions(&list_replicas(&status));
+    stateless_ids.retain(|id| arguments.is_selected(*id));
+    let force = if arguments.majority_lost { force_survivors } else { force_majorities };
+    let result = force(config, arguments, &status, &stateless_ids);
+    if stateless_ids.is_empty() {
+        return result;
     }
-    let mut control_replicas = list_replicas(&status);
+    let message = format!(
+        "partitions {stateless_ids:?} were not forced: their only running replica with data has no \
+         usable snapshot from which its entries continue; start another node that has their data, \
+         or use `lotus restore`"
+    );
+    match result {
+        Ok(()) => bail!(message),
+        Err(error) => writeln!(std::io::stderr(), "Warning: {message}").map(|()| Err(error))?,
+    }
+}
+
+/// Returns the first status in which the selected groups have stored what their catch-ups have received.
+fn wait_for_pending_entries(
+    config: &ClusterConfig,
+    arguments: &ForceRecoveryArguments,
+) -> Result<ClusterStatus> {
+    let start = Instant::now();
+    loop {
+        let status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+        let mut replicas = list_replicas(&status);
+        replicas.retain(|(group, ..)| arguments.is_selected(group.0));
+        let Some((group, node, _)) = find_storing_replicas(&replicas).next() else {
+            return Ok(status);
+        };
+        ensure!(
+            start.elapsed() < arguments.get_timeout(),
+            "nothing was changed. After {} s, node {node} is still storing entries of group {group} \
+             that no running replica has; run this again, or stop that node to continue without them",
+            arguments.timeout_seconds
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn force_majorities(
+    config: &ClusterConfig,
+    arguments: &ForceRecoveryArguments,
+    status: &ClusterStatus,
+    stateless_ids: &[u16],
+) -> Result<()> {
+    let mut control_replicas = list_replicas(status);
     control_replicas.retain(|(group, _, replica)| {
         let is_waiting = replica.can_force_recovery
             || (status.control.lacks_demoted_voter && replica.can_force_sole_voter);
         *group == CONTROL_GROUP && is_waiting && arguments.partitions.is_empty()
     });
-    let waiting = || arguments.select_partitions(&status).filter(|it| it.can_force_recovery());
+    let waiting = || {
+        (arguments.select_partitions(status))
+            .filter(|it| it.can_force_recovery() && !stateless_ids.contains(&it.id.0))
+    };
     ensure!(
         waiting().count() + control_replicas.len() > 0,
         "no selected partition waits for an override, which needs a running majority of its \
@@ -118,7 +166,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
     }
     let ids = Vec::from_iter(waiting().map(|partition| partition.id.0));
-    let mut holders = find_sole_voters(list_replicas(&status));
+    let mut holders = find_sole_voters(list_replicas(status));
     holders.retain(|Survivor { group, .. }| {
         ids.contains(&group.0) || (*group == CONTROL_GROUP && !control_replicas.is_empty())
     });
@@ -126,15 +174,15 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     confirm_data_loss(&mut output, arguments)?;
     let overridden = waiting().filter(|it| it.find_node_awaiting_choice().is_none());
     let overridden_ids = Vec::from_iter(overridden.map(|partition| partition.id.0));
-    send_fence_terms(config, arguments, &status, &overridden_ids)?;
+    send_fence_terms(config, arguments, status, &overridden_ids)?;
     let needs_override = !control_replicas.is_empty() || !overridden_ids.is_empty();
-    let start = || start_recovery(config, &status, arguments.get_timeout());
+    let start = || start_recovery(config, status, arguments.get_timeout());
     let recovery = needs_override.then(start).transpose()?;
-    recovery.iter().try_for_each(|it| force_sole_voters(config, &status, &holders, *it))?;
+    recovery.iter().try_for_each(|it| force_sole_voters(config, status, &holders, *it))?;
     control_replicas.retain(|_| holders.iter().all(|holder| holder.group != CONTROL_GROUP));
     for (&(_, node, _), &recovery) in control_replicas.iter().zip(recovery.iter().cycle()) {
         let request = ForceRecoveryRequest { recovery, is_majority_lost: false };
-        let client = create_client(config, &status, node);
+        let client = create_client(config, status, node);
         if client.force_recovery(PartitionId(CONTROL_GROUP.0), &request)? {
             writeln!(output, "Forced the recovery of the control group on node {node}.")?;
         }
@@ -275,8 +323,9 @@ fn force_survivors(
     config: &ClusterConfig,
     arguments: &ForceRecoveryArguments,
     status: &ClusterStatus,
+    stateless_ids: &[u16],
 ) -> Result<()> {
-    let is_selected = |id: &u16| arguments.is_selected(*id);
+    let is_selected = |id: &u16| arguments.is_selected(*id) && !stateless_ids.contains(id);
     let undecided = || {
         arguments.select_partitions(status).filter(|it| it.find_node_awaiting_choice().is_some())
     };

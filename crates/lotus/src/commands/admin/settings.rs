@@ -133,15 +133,15 @@ fn change_settings(
     report_partial_change(target, &config, (version, &[]), notice, &schedule.omitted_partitions)
 }
 
-/// A partition without a leader also delays a change of `replicas` in all other partitions.
+/// Only a partition with a leader can follow a change of `replicas`.
 fn warn_of_delayed_resize(config: &ClusterConfig) {
     let partitions = ClusterStatus::fetch(config, STATUS_TIMEOUT).partitions;
     let leaderless = partitions.iter().filter(|it| it.leader.is_none() && !it.is_unknown);
     let ids = Vec::from_iter(leaderless.map(|partition| partition.id.0));
     if !ids.is_empty() {
         eprintln!(
-            "warning: the setting `replicas` is stored and needs no repetition, but no partition \
-             changes its number of replicas while partitions {ids:?} have no leader"
+            "warning: the setting `replicas` is stored and needs no repetition, but partitions \
+             {ids:?} keep their number of replicas while they have no leader"
         );
     }
 }

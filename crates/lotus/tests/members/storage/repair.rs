@@ -142,6 +142,41 @@ fn fails_verification_on_missing_data_and_waits_if_every_log_is_truncated() {
 }
 
 #[test]
+fn refuses_to_force_a_partition_whose_only_survivor_cannot_rebuild_its_state() {
+    let venue = start_with_closed_day();
+    let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
+    let data_directory = &venue.cluster.get_config().nodes[0].data_directory;
+    let archive = data_directory.join(format!("group-{partition}"));
+    // A repair puts the first entries into a file of their own, whose loss is only a gap.
+    venue.cluster.stop().unwrap();
+    let path = find_file(&archive, "entries").unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4096 + 40] ^= 0xff;
+    fs::write(&path, bytes).unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_for_status(|_| find_file(&archive, "damaged-1-entries").is_some());
+    wait_until_recovered(&venue);
+    venue.cluster.stop().unwrap();
+    fs::remove_file(find_file(&archive, "entries").unwrap()).unwrap();
+    while let Some(path) = find_file(&archive, "snapshot") {
+        fs::remove_file(path).unwrap();
+    }
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_for_status(|status| {
+        let mut replicas = status.iterate_answers().flat_map(|(_, node)| &node.partitions);
+        replicas.any(|it| it.replica.can_force_sole_voter && it.replica.lacks_state)
+    });
+
+    let command = "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep \
+                   --was-resumed-without no";
+    let text = venue.run_operator_command(&format!("{command} --partition {partition}"), 1);
+
+    assert!(text.contains(&format!("partitions [{partition}] were not forced")), "{text}");
+    let status = venue.wait_for_status(|status| status.iterate_answers().count() == 1);
+    assert_eq!(lotus_journal::get_fork_count(status.partitions[partition].term), 0);
+}
+
+#[test]
 fn serves_every_report_and_feed_message_after_each_node_was_wiped() {
     let venue = start_with_closed_day();
     let expected = fetch_history(&venue);

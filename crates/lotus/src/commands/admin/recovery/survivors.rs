@@ -32,8 +32,7 @@ pub(super) fn list_replicas(status: &ClusterStatus) -> Vec<Replica> {
 }
 
 fn find_best_replicas(mut replicas: Vec<Replica>) -> BTreeMap<GroupId, Survivor> {
-    // Among equals a log is better than a snapshot, which leaves a gap in the history.
-    replicas.sort_by_key(|(_, _, it)| (it.last_term, it.last_index, !it.can_force_from_snapshot));
+    replicas.sort_by_key(|(_, _, status)| status.get_survivor_rank());
     let mut best_replicas = BTreeMap::new();
     for (group, node, status) in replicas.iter().cloned() {
         best_replicas.insert(group, Survivor { group, node, status });
@@ -55,10 +54,32 @@ pub(super) fn find_survivors(replicas: Vec<Replica>) -> Vec<Survivor> {
 pub(super) fn find_sole_voters(replicas: Vec<Replica>) -> Vec<Survivor> {
     let is_sole_voter = |Survivor { group, status, .. }: &Survivor| {
         let hosts = replicas.iter().filter(|(id, ..)| id == group);
-        (status.can_force_from_snapshot && status.can_force_sole_voter)
-            || status.lacks_demoted_voter(hosts.map(|(_, node, _)| NodeId(*node)).collect())
+        status.must_become_sole_voter(hosts.map(|(_, node, _)| NodeId(*node)).collect())
     };
     find_best_replicas(replicas.clone()).into_values().filter(is_sole_voter).collect()
+}
+
+fn iterate_statuses(replicas: &[Replica], group: GroupId) -> impl Iterator<Item = &GroupStatus> {
+    replicas.iter().filter(move |(id, ..)| *id == group).map(|(.., status)| status)
+}
+
+/// Returns the replicas that are still storing entries which no running replica has.
+pub(super) fn find_storing_replicas(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
+    (replicas.iter()).filter(|(group, _, status)| {
+        status.is_storing_last_copy(iterate_statuses(replicas, *group))
+    })
+}
+
+/// Returns the partitions whose only running replica with entries cannot rebuild its state from them.
+/// An override would never end there.
+pub(super) fn find_stateless_partitions(replicas: &[Replica]) -> Vec<u16> {
+    let is_stateless = |(group, _, status): &&Replica| {
+        let others = iterate_statuses(replicas, *group).filter(|it| !std::ptr::eq(*it, status));
+        *group != CONTROL_GROUP
+            && status.lacks_state
+            && others.map(|other| other.last_index).all(|index| index == 0)
+    };
+    replicas.iter().filter(is_stateless).map(|(group, ..)| group.0).collect()
 }
 
 /// Returns the partitions that have neither a majority nor a survivor, followed by the control
@@ -119,6 +140,29 @@ mod tests {
         ];
 
         assert_eq!(find_unrecoverable_partitions(&replicas, 4), [1, 3, CONTROL_GROUP.0]);
+    }
+
+    #[test]
+    fn waits_for_pending_entries_only_if_no_replica_of_their_group_has_committed_them() {
+        let receiver =
+            GroupStatus { commit_index: 24, pending_index: 36, ..GroupStatus::default() };
+        for (group, commit_index, expected_count) in [(0, 35, 1), (0, 36, 0), (1, 36, 1)] {
+            let other = GroupStatus { commit_index, ..GroupStatus::default() };
+            let replicas = [(GroupId(group), 0, other), (GroupId(0), 1, receiver.clone())];
+
+            assert_eq!(find_storing_replicas(&replicas).count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn finds_a_partition_without_a_state_only_if_no_other_replica_has_entries() {
+        let damaged = GroupStatus { last_index: 179, lacks_state: true, ..GroupStatus::default() };
+        for (group, last_index, expected) in [(0, 0, &[0][..]), (0, 1, &[]), (1, 1, &[0])] {
+            let other = GroupStatus { last_index, ..GroupStatus::default() };
+            let replicas = [(GroupId(group), 0, other), (GroupId(0), 1, damaged.clone())];
+
+            assert_eq!(find_stateless_partitions(&replicas), expected);
+        }
     }
 
     #[test]
