@@ -27,10 +27,10 @@ Verdict: holds in part.
 
 ## The final rejection
 
-The gateway marks the link as ambiguous if the replay also shows that no live order has the id B. If the ledger then refuses a cancel of B as `Overloaded`, and no earlier
-request in flight creates B, every retry would end alike. The member gets j with 380=1 and a text that names the ambiguity. It states no order's status.
+The member gets j with 380=1 and a text that names the ambiguity. It states no order's status. The gateway first derived that from the replay, which missed a cancel that reaches B through a further failed replace.
+From rules version 5 [the ledger says so itself](reconnect_refuses_alias_cancel.md#the-final-refusal).
 
 - Only the wording of a refusal changes. The cancel goes to the ledger as before, so it cannot remove another order.
-- If B may be live, the refusal stays retryable, because it can then be a real overload.
 - The rejection has no report. A copy that is resent on a later connection is answered like that of a refused request.
-- A cancel that reaches B only through a further failed replace, from B to C, is still refused: C may be live, so the gateway cannot tell that refusal from an overload.
+- The first version of its test was weaker than the expected failure that it replaced: `380=1` alone also matches the rejection of an order whose state is not retained, and nothing checked that A still rests.
+  It now requires the text, repeats the cancel through a further failed replace, and then cancels A.

@@ -25,3 +25,13 @@ A client usually restarts at the same node, because the libraries choose the fir
 - **Rejected.** Passing on the links themselves would remove the wrong order after a lost replace onto the same id. Logging each refused replace would defeat the throttle that refuses it.
 - **What remains.** A restart at another node, and a lost replace. The known-issue script now shows the first.
 - **Test.** `refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refused` in `crates/lotus-sim/src/tests/requests.rs`.
+
+## A restart at another node
+
+From cluster version 5, the gateway also sends those replaces to their partitions when the connection ends, or when the partition's stream next opens. The leader logs
+`RecordFailedReplaces`, and the ledger keeps each new id with its live order, like that of a rejected replace. It only ever turns `UnknownOrder` into [the ambiguous refusal](reconnect_refuses_alias_cancel.md#the-final-refusal).
+
+- **Two further cases** had the same wrong answer, and are fixed: a rejected replace of a refused one's new id, and a refused replace on the new connection that names an alias of the old one.
+- **Cost.** At most one command for each partition and login. A session's logins are rate-limited, so this does not defeat the throttle.
+- **Tests.** `refuses_a_restarted_clients_cancel_of_a_replace_that_another_node_has_refused` in the simulator. The model's short histories now end with a new login, on which no alias may get `UnknownOrder` or remove an order.
+- **What remains** is what the proof covers: a lost replace, and a gateway that fails, or is slower than the client's next cancel, before its message is logged. The known-issue script shows the lost replace.

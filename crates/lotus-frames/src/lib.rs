@@ -253,6 +253,8 @@ pub enum Upstream {
     MassQuote(lotus_types::FirmId, u64, Box<lotus_ledger::QuoteCommand>),
     /// Measures the queueing on the stream. It holds the time of the gateway's clock.
     Ping(u64),
+    /// From cluster version 5: the refused replaces of a connection that has ended. It has no answer.
+    FailedReplaces(Box<lotus_ledger::FailedReplaces>),
 }
 
 impl Item for Upstream {}

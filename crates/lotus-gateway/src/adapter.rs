@@ -19,8 +19,6 @@ pub(super) enum MemberEvent {
         reason: DeclineReason,
         retry_after_us: u32,
     },
-    /// A cancel has had no effect, because its `OrigClOrdID` may mean either of two orders.
-    AmbiguousCancel(RequestLabel),
     /// Holds the number of the last report.
     ReplayComplete(PartitionId, u64),
     /// Holds the number of the last report that is no longer retained.
@@ -82,15 +80,10 @@ impl Adapter {
             }
             _ => return,
         };
-        if let Some(label) = self.take_label(request_id) {
+        if let Some(label) = self.labels.get(request_id).map(EncodedRequestLabel::decode) {
+            self.labels.remove(request_id);
             self.push_event(MemberEvent::Declined { label, reason, retry_after_us });
         }
-    }
-
-    fn take_label(&mut self, request_id: RequestId) -> Option<RequestLabel> {
-        let label = self.labels.get(request_id)?.decode();
-        self.labels.remove(request_id);
-        Some(label)
     }
 
     /// Ends a request whose report has been delivered. A replayed report can have the same id.
@@ -171,33 +164,6 @@ impl Member {
             aliases.record_replace(&request);
             aliases.set_native_id(&request, native_id);
             aliases.handle_outcome(&request);
-        }
-    }
-
-    /// Returns whether the request in flight at `index` is a cancel that every retry would leave
-    /// without effect. That requires that no earlier request may still give an order its id.
-    pub fn is_ambiguous_cancel(&self, partition: PartitionId, index: usize) -> bool {
-        let attachment = &self.attachments[usize::from(partition.0)];
-        let in_flight = &attachment.queue.in_flight;
-        let request = &in_flight[index].request;
-        let order_id = Some(request.action.get_order_id());
-        self.aliases.as_ref().is_some_and(|aliases| aliases.is_ambiguous_cancel(request))
-            && !attachment.cursor.has_outdated_aliases()
-            && in_flight.range(..index).all(|entry| {
-                lotus_types::charge_reductions(1);
-                entry.request.action.get_created_order_id() != order_id
-            })
-    }
-
-    /// Gives such a cancel its final answer. Only a FIX connection has one.
-    #[cold]
-    pub fn reject_ambiguous_cancel(&mut self, request: &Request) {
-        self.gateway.metrics.invalid_count.increment();
-        self.get_aliases().handle_outcome(request);
-        if let Some(adapter) = &mut self.adapter
-            && let Some(label) = adapter.take_label(request.request_id)
-        {
-            adapter.push_event(MemberEvent::AmbiguousCancel(label));
         }
     }
 

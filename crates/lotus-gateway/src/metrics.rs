@@ -16,7 +16,7 @@ pub(super) struct GatewayMetrics {
     pub invalid_count: Counter,
     request_counts: [Counter; 2],
     report_counts: [Counter; 2],
-    refusal_counts: [Counter; 6],
+    refusal_counts: [Counter; 7],
 }
 
 impl GatewayMetrics {
@@ -28,6 +28,7 @@ impl GatewayMetrics {
             "throttled",
             "overtaken",
             "insufficient_credit",
+            "ambiguous_order_id",
         ];
         Self {
             response_latency: metrics.register_stage("response"),
@@ -51,7 +52,7 @@ impl GatewayMetrics {
     }
 
     pub fn count_refusal(&self, reason: RefuseReason) {
-        let [expired, overloaded, unavailable, throttled, overtaken, insufficient_credit] =
+        let [expired, overloaded, unavailable, throttled, overtaken, no_credit, ambiguous] =
             &self.refusal_counts;
         let counter = match reason {
             RefuseReason::DeadlineExpired => expired,
@@ -59,7 +60,8 @@ impl GatewayMetrics {
             RefuseReason::Unavailable => unavailable,
             RefuseReason::Throttled => throttled,
             RefuseReason::Overtaken => overtaken,
-            RefuseReason::InsufficientCredit => insufficient_credit,
+            RefuseReason::InsufficientCredit => no_credit,
+            RefuseReason::AmbiguousOrderId => ambiguous,
         };
         counter.increment();
     }

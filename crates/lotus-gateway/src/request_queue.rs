@@ -34,6 +34,15 @@ pub(super) fn must_precede_cancels(action: &Action) -> bool {
     !removes_orders(action) && !action.is_status_request()
 }
 
+/// What keeps earlier ids out of a cancel for a while.
+#[derive(Clone, Copy)]
+pub(super) enum ChainLimit {
+    /// Its session cannot pay for all of them.
+    Rate,
+    /// They depend on reports from before a FIX `Logon`.
+    Replay,
+}
+
 /// A request that has no outcome yet.
 pub(super) struct InFlight {
     pub request: Request,
@@ -47,8 +56,8 @@ pub(super) struct InFlight {
     pub is_overtaken: bool,
     /// Whether its report has arrived, but waits for earlier ones or for the client to read.
     pub is_journaled: bool,
-    /// Whether it is a cancel whose session cannot pay for all earlier ids of its order.
-    pub exceeds_rate: bool,
+    /// Why a retry of this cancel may carry more earlier ids of its order.
+    pub chain_limit: Option<ChainLimit>,
     /// `None` once it has its outcome.
     pub permit: Option<Permit>,
 }
@@ -188,7 +197,7 @@ mod tests {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
-            exceeds_rate: false,
+            chain_limit: None,
             permit: windows.try_acquire(PartitionId(0), &action, Time::ZERO),
         }));
 

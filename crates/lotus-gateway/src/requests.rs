@@ -3,8 +3,8 @@
 use super::member::Member;
 use super::moves::MovePhase;
 use super::request_queue::{
-    InFlight, REQUESTS_PER_REDUCTION, RequestQueue, find_exemption_index, must_precede_cancels,
-    removes_orders,
+    ChainLimit, InFlight, REQUESTS_PER_REDUCTION, RequestQueue, find_exemption_index,
+    must_precede_cancels, removes_orders,
 };
 use super::route::Stream;
 use super::window::Permit;
@@ -107,8 +107,9 @@ impl Member {
         let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
-        let exceeds_rate =
-            self.may_have_alias(request.action.get_order_id()) && self.charge_cancel(request, now);
+        let chain_limit = (self.may_have_alias(request.action.get_order_id()))
+            .then(|| self.charge_cancel(partition, request, now))
+            .flatten();
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
         if attachment.queue.in_flight.capacity() == 0
@@ -127,7 +128,7 @@ impl Member {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
-            exceeds_rate,
+            chain_limit,
             permit: Some(permit),
         });
         if let Some(stream) = stream {
@@ -149,17 +150,28 @@ impl Member {
         }
     }
 
-    /// Charges for the earlier ids of an admitted cancel. Returns whether the rate has cut its chain.
-    /// It is sent all the same, because only the ledger knows whether it needs the other ids.
+    /// Charges for the earlier ids of an admitted cancel, and returns what may cut its chain. It is
+    /// sent all the same, because only the ledger knows whether it needs the other ids.
     #[inline(never)]
-    fn charge_cancel(&mut self, request: &Request, now: Time) -> bool {
-        let (Action::Cancel { .. }, Some(throttle), Some(aliases)) =
-            (request.action, &self.throttle, &mut self.aliases)
-        else {
-            return false;
+    fn charge_cancel(
+        &mut self,
+        partition: PartitionId,
+        request: &Request,
+        now: Time,
+    ) -> Option<ChainLimit> {
+        let (Action::Cancel { .. }, Some(aliases)) = (request.action, &mut self.aliases) else {
+            return None;
         };
-        let (id_count, is_cut) = aliases.charge_cancel(request, throttle.count_affordable_ids(now));
-        throttle.charge_ids(id_count, now).is_err() || is_cut
+        if let Some(throttle) = &self.throttle {
+            let (id_count, is_cut) =
+                aliases.charge_cancel(request, throttle.count_affordable_ids(now));
+            if throttle.charge_ids(id_count, now).is_err() || is_cut {
+                return Some(ChainLimit::Rate);
+            }
+        }
+        let cursor = &self.attachments[usize::from(partition.0)].cursor;
+        (aliases.has_unresolved_resends() || cursor.has_outdated_aliases())
+            .then_some(ChainLimit::Replay)
     }
 
     /// Admits one mass cancel and one kill switch engagement at a time beyond a full window.
@@ -492,19 +504,18 @@ impl Member {
         if login_token == self.login.token
             && let Some(index) = self.find_sent_request(partition, request_id)
         {
-            let InFlight { request, exceeds_rate, .. } =
+            let InFlight { request, chain_limit, .. } =
                 self.get_attachment(partition).queue.in_flight[index];
-            let is_ambiguous = reason == DeclineReason::Refused(RefuseReason::Overloaded)
-                && self.is_ambiguous_cancel(partition, index);
             self.remove_request(partition, index, false);
-            if is_ambiguous {
-                return self.reject_ambiguous_cancel(&request);
-            }
-            let reason = match (reason, &self.throttle) {
-                (DeclineReason::Refused(RefuseReason::Overloaded), Some(throttle))
-                    if exceeds_rate =>
-                {
-                    DeclineReason::Throttled(throttle.get_credit_delay(self.get_time()))
+            use RefuseReason::{AmbiguousOrderId, Overloaded};
+            let reason = match (reason, chain_limit, &self.throttle) {
+                (
+                    DeclineReason::Refused(Overloaded | AmbiguousOrderId),
+                    Some(ChainLimit::Rate),
+                    Some(throttle),
+                ) => DeclineReason::Throttled(throttle.get_credit_delay(self.get_time())),
+                (DeclineReason::Refused(AmbiguousOrderId), Some(_), _) => {
+                    DeclineReason::Refused(Overloaded)
                 }
                 _ => reason,
             };

@@ -216,6 +216,7 @@ impl Router {
     }
 
     fn handle_open(&self, partition: PartitionId, is_complete: bool) {
+        self.gateway.send_failed_replaces(partition);
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
         self.publish_route_count();

@@ -101,6 +101,8 @@ pub enum Command {
     ContinueJobs(Box<[crate::JobKey]>),
     /// From rules version 5: supplies what the earlier rules have not stored about the current day.
     CompleteUpgrade(Box<crate::UpgradeCommand>),
+    /// From rules version 5: keeps the new ids of an ended connection's refused replaces.
+    RecordFailedReplaces(Box<crate::FailedReplaces>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

@@ -71,7 +71,8 @@ pub use protection::{
     FirmRisk, JobKey, JobOwner, ProtectionCommand, create_wildcard_index, get_wildcard_symbol,
 };
 pub use quotes::QuoteCommand;
-pub use renames::ChainState;
+use renames::ChainTarget;
+pub use renames::{ChainState, FailedReplace, FailedReplaces};
 pub use risk::{
     CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, LimitCheck,
     LimitReduction, PermissionTable,
@@ -325,6 +326,9 @@ impl Ledger {
             Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
             Command::Credit(ref command) => self.apply_credit_command(command, step),
             Command::CompleteUpgrade(ref command) => self.apply_upgrade_command(command, step),
+            Command::RecordFailedReplaces(ref command) => {
+                self.record_failed_replaces(command, step)?
+            }
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
@@ -431,16 +435,22 @@ impl Ledger {
         }
         let mut target_id = None;
         if let Some(state) = &command.chain_state {
-            target_id = self.resolve_chain((command, state), step)?;
-            if target_id.is_none() {
-                self.refuse_request(command, step.sink);
-                return Ok(());
+            match self.resolve_chain((command, state), step)? {
+                ChainTarget::Order(order_id) => target_id = Some(order_id),
+                ChainTarget::Pending => {
+                    self.refuse_request(command, step.sink);
+                    return Ok(());
+                }
+                ChainTarget::Ambiguous => {
+                    self.refuse_ambiguous_cancel(command, step.sink);
+                    return Ok(());
+                }
             }
         }
         if target_id.is_none_or(|id| id == command.action.get_order_id())
-            && self.names_lost_alias(command)
+            && self.names_lost_alias(command, step)?
         {
-            self.refuse_request(command, step.sink);
+            self.refuse_ambiguous_cancel(command, step.sink);
             return Ok(());
         }
         let Some(Sender { firm, open_order_count, is_id_new }) =

@@ -40,6 +40,11 @@ pub trait OutputSink {
     /// A request has had no effect, because its order or instrument could not be determined. Its
     /// session may be idle.
     fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
+    /// From rules version 5: a cancel has had no effect, because no live order has its id or one of its
+    /// chain, and that id may stand for another.
+    fn handle_ambiguity(&mut self, gateway: GatewayId, command: &RequestCommand) {
+        self.handle_overload(gateway, command);
+    }
     /// A member request had no effect, because an earlier connection has used its id.
     fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// A member request had no effect, because it depends on a mass cancel or an expiry in progress.

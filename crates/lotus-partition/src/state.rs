@@ -262,6 +262,12 @@ impl OutputSink for LiveSink<'_> {
         self.send_item(gateway, &create_decline(command, reason));
     }
 
+    fn handle_ambiguity(&mut self, gateway: GatewayId, command: &RequestCommand) {
+        self.meter.add_charge(command.session);
+        let reason = DeclineReason::Refused(lotus_types::RefuseReason::AmbiguousOrderId);
+        self.send_item(gateway, &create_decline(command, reason));
+    }
+
     fn handle_used_request_id(&mut self, gateway: GatewayId, command: &RequestCommand) {
         self.meter.add_charge(command.session);
         let reason = DeclineReason::Invalid(lotus_types::RejectReason::DuplicateRequestId);

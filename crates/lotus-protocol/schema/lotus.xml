@@ -412,10 +412,11 @@
     <field name="partition" id="6" type="uint16" offset="16"/>
   </sbe:message>
 
-  <sbe:message name="Refused" id="103" blockLength="13" description="The request has had no effect and never will">
+  <sbe:message name="Refused" id="103" blockLength="14" description="The request has had no effect and never will">
     <field name="request_id" id="9" type="uint64" offset="0"/>
     <field name="retry_after_us" id="29" type="uint32" offset="8"/>
     <field name="reason" id="30" type="RefuseReason" offset="12"/>
+    <field name="is_ambiguous" id="423" type="Boolean" offset="13" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="Pending" id="104" blockLength="8" description="The outcome of the request will be late">

@@ -241,7 +241,7 @@ define_enumerations! {
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],
-        2 => [Self::Overloaded],
+        2 => [Self::Overloaded] | [Self::AmbiguousOrderId],
         3 => [Self::Unavailable],
         32 => [Self::Throttled],
         33 => [Self::Overtaken],

@@ -337,8 +337,12 @@ define_codec! { ServerMessage:
         last_report_number: u64, generation_id: GenerationId, partition: PartitionId,
     } = [Self::ReplayComplete { partition, last_report_number, generation_id }]
 
-    103 Refused { request_id: RequestId, retry_after_us: u32, reason: RefuseReason }
-    = [Self::Refused { request_id, reason, retry_after_us }]
+    103 Refused {
+        request_id: RequestId, retry_after_us: u32, reason: RefuseReason,
+        is_ambiguous: bool = false,
+    } = [Self::Refused { request_id, reason, retry_after_us }]
+    encode { let is_ambiguous = &(*reason == RefuseReason::AmbiguousOrderId); }
+    decode { let reason = if is_ambiguous { RefuseReason::AmbiguousOrderId } else { reason }; }
 
     104 Pending { request_id: RequestId } = [Self::Pending { request_id }]
 

@@ -364,7 +364,8 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             },
             Refused {
                 request_id,
-                reason: RefuseReason::Overloaded,
+                reason: [RefuseReason::Overloaded, RefuseReason::AmbiguousOrderId]
+                    [numbers[2] as usize % 2],
                 retry_after_us: numbers[1] as u32,
             },
             ReportsExpired { partition, last_report_number: numbers[1] },

@@ -421,7 +421,8 @@ pub enum RejectReason {
     InsufficientCredit,
 }
 
-/// Why a request was not sequenced. It has had no effect and never will, so it can be retried.
+/// Why a request was not sequenced. It has had no effect and never will, so it can be retried,
+/// except after [`AmbiguousOrderId`](Self::AmbiguousOrderId).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RefuseReason {
     /// The deadline passed, or too little of it was left to commit.
@@ -444,4 +445,11 @@ pub enum RefuseReason {
         "the order needs a part of max_traded_notional that other partitions hold; they transfer it unless it is in use"
     )]
     InsufficientCredit,
+    /// From rules version 5, for a cancel: no live order has the id, and the venue cannot tell whether
+    /// it stands for one. The protocol states it as `Overloaded` with `is_ambiguous`.
+    #[error(
+        "no live order has this id, but it may be the new id of a failed replace whose order is live; \
+         do not retry, and cancel under the id that the order's last report shows"
+    )]
+    AmbiguousOrderId,
 }

@@ -567,6 +567,7 @@ class Refused:
     request_id: Uint64
     retry_after_us: Uint32
     reason: RefuseReason
+    is_ambiguous: bool = False
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

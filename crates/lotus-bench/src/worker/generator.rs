@@ -260,7 +260,9 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
         SessionEvent::Invalid { .. } => Outcome::Rejected,
         SessionEvent::Refused { reason, .. } => Outcome::Refused(match reason {
             RefuseReason::DeadlineExpired => Refusal::DeadlineExpired,
-            RefuseReason::Overloaded | RefuseReason::Throttled => Refusal::Overloaded,
+            RefuseReason::Overloaded | RefuseReason::Throttled | RefuseReason::AmbiguousOrderId => {
+                Refusal::Overloaded
+            }
             RefuseReason::Unavailable
             | RefuseReason::Overtaken
             | RefuseReason::InsufficientCredit => Refusal::Unavailable,

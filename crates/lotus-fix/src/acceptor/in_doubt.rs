@@ -58,8 +58,6 @@ pub(super) struct ResentRequest {
 #[derive(Debug)]
 struct IdChange {
     is_loss: bool,
-    /// Whether no live order has the id after it. A trigger or a replace that keeps the id leaves one.
-    is_absent: bool,
     /// The message number of the request that has caused it.
     message_number: Option<u32>,
     /// The highest of `InDoubt::numbers` whose request has this report or an earlier one.
@@ -184,18 +182,9 @@ impl InDoubt {
             }
             _ => return,
         };
-        let keeps_id = match report.kind {
-            ReportKind::Replaced { order_id, new_order_id, .. } => order_id == new_order_id,
-            kind => matches!(kind, ReportKind::Triggered { .. }),
-        };
         for (order_id, is_loss) in [(lost_id, true), (created_id, false)] {
             let key = order_id.map(|order_id| (report.symbol, order_id, report.number));
-            let change = IdChange {
-                is_loss,
-                is_absent: is_loss && !keeps_id,
-                message_number,
-                highest_number: *highest_number,
-            };
+            let change = IdChange { is_loss, message_number, highest_number: *highest_number };
             self.id_changes.extend(key.map(|key| (key, change)));
         }
     }
@@ -222,14 +211,6 @@ impl InDoubt {
         };
         let is_later = journaled_number.is_some() || change.highest_number > label.message_number;
         (is_later || !change.is_loss).then_some(change.is_loss)
-    }
-
-    /// Returns whether the replay shows that no live order has the id that `request` creates.
-    pub fn is_created_id_absent(&self, request: &Request) -> bool {
-        let Some(order_id) = request.action.get_created_order_id() else { return false };
-        let keys = (request.symbol, order_id, 0)..=(request.symbol, order_id, u64::MAX);
-        self.id_changes.len() < MAX_JOURNALED_COUNT
-            && self.id_changes.range(keys).next_back().is_some_and(|(_, change)| change.is_absent)
     }
 
     /// Returns how often an order may have got the id that the failed replace `request` names, after

@@ -103,8 +103,6 @@ pub enum Effect {
         has_succeeded: bool,
         /// Whether the id that it creates then named an order which has since lost it, if known.
         is_duplicate: Option<bool>,
-        /// Whether the replay shows that the last order with that id has ended or has another id.
-        is_created_id_absent: bool,
         /// How often an order may have got the id that it replaces, after it.
         recreation_count: u32,
     },

@@ -131,13 +131,13 @@ impl Acceptor {
         }
     }
 
-    /// Rejects a submitted cancel whose `OrigClOrdID` may mean either of two orders. The rejection
-    /// has no report, and states no order's status.
+    /// Rejects a submitted cancel whose `OrigClOrdID` may or may not stand for a live order. The
+    /// rejection has no report, and states no order's status.
     pub fn reject_ambiguous_cancel(&mut self, context: &mut AcceptorContext, label: &RequestLabel) {
         let sender = &mut context.create_sender(&mut self.link);
         let header = (BUSINESS_MESSAGE_REJECT, Delivery::default());
         self.application.send_response(sender, header, |writer| {
-            let text = "OrigClOrdID (41) is ambiguous because a lost replace has reused it; \
+            let text = "OrigClOrdID (41) is ambiguous because it may be that of a failed replace; \
                         cancel under the ClOrdID of the order's last report";
             write_business_reject(writer, label, 1, text);
         });

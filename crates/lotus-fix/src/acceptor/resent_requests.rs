@@ -62,7 +62,6 @@ impl Application {
             request: recorded,
             has_succeeded: outcome == Some(true),
             is_duplicate: self.in_doubt.is_duplicate(request, &recorded),
-            is_created_id_absent: self.in_doubt.is_created_id_absent(&recorded),
             recreation_count: self.in_doubt.count_recreations(resent, &recorded),
         };
         sender.effects.extend(resent.recorded.map(create_effect));

@@ -65,6 +65,9 @@ impl Aliases {
                         link.get_previous().is_none_or(|previous| previous == (order_id, key.2));
                 }
                 self.check_link(key);
+                if self.links.find_link(get_named_key(request)).is_some() {
+                    self.record_refusal(request);
+                }
             }
             _ => {}
         }

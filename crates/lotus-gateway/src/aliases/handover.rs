@@ -1,17 +1,29 @@
 //! What a session's next login gets of the aliases.
 //!
-//! A FIX reset stays on its connection, and keeps them all. The next native connection at this node
-//! gets the new ids of the refused replaces, which no log has and no restarted client can announce.
+//! A FIX reset stays on its connection, and keeps them all. No log has the refused replaces of a native
+//! connection, and no restarted client can announce them. When it ends, the gateway therefore sends
+//! them to their partitions. It also keeps their new ids for the next connection at this node, which
+//! needs neither a commit nor cluster version 5.
 
 use super::{Aliases, get_created_key};
+use crate::Gateway;
 use crate::member::Member;
-use lotus_types::{OrderId, Request, Symbol};
+use lotus_frames::Upstream;
+use lotus_ledger::{FailedReplace, FailedReplaces};
+use lotus_types::{OrderId, PartitionId, Request, Symbol, charge_reductions};
+use std::collections::BTreeMap;
+
+/// The ended connections whose replaces wait for one partition's stream. Overflow drops the newest.
+const MAX_UNSENT_COUNT: usize = 1024;
+
+/// The failed replaces that wait for each partition's stream to open.
+pub(crate) type UnsentReplaces = BTreeMap<PartitionId, Vec<FailedReplaces>>;
 
 /// Only the last refused replaces are passed on, which bounds what a node keeps for a session.
 const MAX_REFUSED_COUNT: usize = 64;
 
 impl Aliases {
-    /// Records that `request` has had no effect and no report.
+    /// Records that `request` has had no effect, and that the ledger may not know its order.
     pub fn record_refusal(&mut self, request: &Request) {
         if request.action.changes_order_id() {
             if self.refused_keys.len() == MAX_REFUSED_COUNT {
@@ -21,14 +33,29 @@ impl Aliases {
         }
     }
 
-    /// Returns the new ids of the refused replaces that may still stand for a live order.
-    fn take_refused_ids(&mut self) -> Vec<(Symbol, OrderId)> {
-        let keys = self.refused_keys.drain(..).filter(|&key| {
-            self.links
-                .get_mut(key)
-                .is_some_and(|link| link.state.is_valid() && !link.data.is_exhausted)
-        });
-        keys.map(|(symbol, order_id, _)| (symbol, order_id)).collect()
+    /// Returns the new ids of the refused replaces that may still stand for a live order, each with
+    /// the id that it has replaced, if that is known.
+    pub(super) fn take_refused_ids(&mut self) -> Vec<(Symbol, OrderId, Option<OrderId>)> {
+        let mut keys = Vec::from(std::mem::take(&mut self.refused_keys));
+        keys.sort_unstable_by_key(|key| key.2);
+        let find_ids = |key @ (symbol, new_id, _)| {
+            let link = self.links.get_mut(key)?;
+            (link.state.is_valid() && !link.data.is_exhausted)
+                .then(|| (symbol, new_id, link.get_previous().map(|previous| previous.0)))
+        };
+        keys.into_iter().filter_map(find_ids).collect()
+    }
+}
+
+impl Gateway {
+    /// Sends the replaces that wait for `partition`, if its stream is open.
+    pub(crate) fn send_failed_replaces(&self, partition: PartitionId) {
+        let Some(stream) = self.routes[usize::from(partition.0)].get().get_stream() else { return };
+        let items = self.unsent_replaces.borrow_mut().remove(&partition);
+        for item in items.into_iter().flatten() {
+            charge_reductions(1 + item.replaces.len() / 8);
+            self.send_upstream(partition, stream, &Upstream::FailedReplaces(Box::new(item)));
+        }
     }
 }
 
@@ -41,7 +68,7 @@ impl Member {
             let partition = symbol.get_partition(self.gateway.get_partition_count());
             previous.attachments[usize::from(partition.0)].cursor.observed_number > 0
         };
-        lotus_types::charge_reductions(aliases.links.get_count() / 8);
+        charge_reductions(aliases.links.get_count() / 8);
         // No later replay gives its verdict on a resent request.
         if aliases.resend_count == 0 && aliases.links.iterate_symbols().all(has_position) {
             // The links are ordered by request id.
@@ -62,18 +89,45 @@ impl Member {
         }
     }
 
-    /// Leaves those ids at the node when the connection ends. A FIX session has its checkpoint instead.
+    /// Passes those ids on when the connection ends. A FIX session has its checkpoint instead.
     pub fn store_refused_ids(&mut self) {
         let aliases = self.aliases.as_mut().filter(|_| self.adapter.is_none());
-        if let Some(ids) = aliases.map(|it| it.take_refused_ids()).filter(|ids| !ids.is_empty()) {
-            self.gateway.hub.store_refused_ids(self.session, ids);
+        let Some(ids) = aliases.map(|it| it.take_refused_ids()).filter(|ids| !ids.is_empty())
+        else {
+            return;
+        };
+        let (gateway, session, login_epoch) = (&self.gateway, self.session, self.login.epoch);
+        gateway
+            .hub
+            .store_refused_ids(session, ids.iter().map(|&(symbol, id, _)| (symbol, id)).collect());
+        if gateway.peers.get_cluster_version() < 5 {
+            return;
+        }
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for (symbol, new_order_id, order_id) in ids {
+            let Some(order_id) = order_id else { continue };
+            let partition = symbol.get_partition(gateway.get_partition_count());
+            partitions.entry(partition).or_default().push(FailedReplace {
+                symbol,
+                order_id,
+                new_order_id,
+            });
+        }
+        for (partition, replaces) in partitions {
+            let mut unsent_replaces = gateway.unsent_replaces.borrow_mut();
+            let items = unsent_replaces.entry(partition).or_default();
+            if items.len() < MAX_UNSENT_COUNT {
+                items.push(FailedReplaces { session, login_epoch, replaces });
+            }
+            drop(unsent_replaces);
+            gateway.send_failed_replaces(partition);
         }
     }
 
     /// Takes the ids that an earlier connection has left, as if the client had announced each.
     pub fn load_refused_ids(&mut self) {
         for (symbol, order_id) in self.gateway.hub.take_refused_ids(self.session) {
-            lotus_types::charge_reductions(1);
+            charge_reductions(1);
             let key = (symbol, order_id, self.last_request_id);
             self.get_aliases().record_lost_alias(key);
         }

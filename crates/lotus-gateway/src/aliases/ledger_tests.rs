@@ -19,6 +19,7 @@ struct Reports {
     /// The observed reports that wait for the client to read.
     undelivered: Vec<Report>,
     overload_count: usize,
+    ambiguity_count: usize,
 }
 
 impl OutputSink for Reports {
@@ -28,6 +29,10 @@ impl OutputSink for Reports {
 
     fn handle_overload(&mut self, _: GatewayId, _: &RequestCommand) {
         self.overload_count += 1;
+    }
+
+    fn handle_ambiguity(&mut self, _: GatewayId, _: &RequestCommand) {
+        self.ambiguity_count += 1;
     }
 }
 
@@ -105,6 +110,25 @@ impl Connection {
         self.aliases = Aliases { capacity: self.capacity, ..Aliases::new(false) };
     }
 
+    /// Logs the refused replaces, as a gateway does when their connection ends.
+    fn log_failed_replaces(&mut self) {
+        let replaces = self.aliases.take_refused_ids().into_iter();
+        let replaces = replaces.filter_map(|(symbol, new_order_id, order_id)| {
+            Some(FailedReplace { symbol, order_id: order_id?, new_order_id })
+        });
+        let (login_epoch, replaces) = (self.login_token, replaces.collect());
+        let command = FailedReplaces { session: SESSION, login_epoch, replaces };
+        self.apply_command(Command::RecordFailedReplaces(command.into()));
+    }
+
+    /// Returns whether a cancel of `order_id` is refused as ambiguous, and fails if it has an effect.
+    fn is_cancel_ambiguous(&mut self, order_id: u64) -> bool {
+        let (count, reports) = (self.reports.ambiguity_count, self.cancel_order(order_id));
+        let is_ambiguous = self.reports.ambiguity_count > count;
+        assert!(is_ambiguous && reports.is_empty() || is_unknown_order(&reports), "{reports:?}");
+        is_ambiguous
+    }
+
     fn observe_reports(&mut self, count: usize) {
         self.deliver_reports();
         for _ in 0..count {
@@ -148,6 +172,7 @@ impl Connection {
 
     fn refuse_replace(&mut self, order_id: u64, new_order_id: u64) {
         let request = self.record_request(create_replace(order_id, new_order_id, 1));
+        self.aliases.record_refusal(&request);
         self.aliases.handle_outcome(&request);
     }
 
@@ -237,7 +262,7 @@ struct SequentialModel {
     /// For the new id of each failed replace: the id of its order, and then the ids that retries of the
     /// earlier failed replaces would give it.
     aliases: BTreeMap<u64, Vec<u64>>,
-    /// The new ids of the rejected replaces that no order has had since, and whether the run of each
+    /// The new ids of the failed replaces that no order has had since, and whether the run of each
     /// started on an earlier connection. The ledger may refuse a cancel of those.
     rejected_ids: BTreeMap<u64, bool>,
 }
@@ -252,6 +277,8 @@ impl SequentialModel {
     }
 
     fn record_failed_replace(&mut self, order_id: u64, new_id: u64) {
+        let is_lost = [order_id, new_id].iter().any(|id| self.is_lost_alias(*id));
+        self.rejected_ids.insert(new_id, is_lost);
         if order_id != new_id && !self.live_ids.contains(&new_id) {
             let parent_ids = self.aliases.get(&order_id).into_iter().flatten().copied();
             self.aliases.insert(new_id, parent_ids.chain([order_id]).collect());
@@ -328,8 +355,6 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                     connection.apply_action(SESSION, create_replace(id, new_id, price / 2));
                 if let [] | [ReportKind::Rejected { .. }] = reports[..] {
                     model.record_failed_replace(id, new_id);
-                    let is_lost = [id, new_id].iter().any(|id| model.is_lost_alias(*id));
-                    model.rejected_ids.insert(new_id, is_lost);
                 }
                 last_new_id = new_id;
                 reports
@@ -342,13 +367,17 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                 Vec::new()
             }
             75..95 => {
+                let ambiguity_count = connection.reports.ambiguity_count;
                 let (reports, expected) = (connection.cancel_order(id), model.find_order(id));
+                let is_ambiguous = connection.reports.ambiguity_count > ambiguity_count;
                 let (actual, has_overflowed) =
                     (find_canceled_id(&reports), connection.aliases.has_overflowed());
-                let is_lost = reports.is_empty() && expected.is_none() && model.is_lost_alias(id);
+                let is_lost = is_ambiguous && expected.is_none() && model.is_lost_alias(id);
                 let is_correct = match reports.is_empty() {
-                    true if is_lost => true,
-                    true => !model.live_ids.contains(&id) && (has_overflowed || may_lack_history),
+                    true if is_ambiguous => {
+                        is_lost || !model.live_ids.contains(&id) && has_overflowed
+                    }
+                    true => !model.live_ids.contains(&id) && may_lack_history,
                     false => actual == expected,
                 };
                 assert!(is_correct, "seed {seed}, step {step}: {reports:?}, expected {expected:?}");
@@ -364,6 +393,9 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
             }
             95..97 => connection.apply_action(SESSION, MASS_CANCEL),
             97 => {
+                if seed % 4 > 0 {
+                    connection.log_failed_replaces();
+                }
                 connection.log_in_again();
                 model.aliases.clear();
                 model.rejected_ids.values_mut().for_each(|is_lost| *is_lost = true);
@@ -406,7 +438,8 @@ fn cancels_the_order_of_the_sequential_model_or_refuses_once_when_the_history_st
 }
 
 /// Runs a short history of a few ids, in which each kind of step has a random weight, and is often
-/// absent. After each step, a cancel of each alias must carry the id of its order.
+/// absent. After each step, a cancel of each alias must carry the id of its order. On the next
+/// connection it must neither remove an order nor be rejected as unknown.
 fn check_short_history(seed: u64) -> usize {
     let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
     let (mut connection, mut model) = (Connection::new(CAPACITY), SequentialModel::default());
@@ -459,6 +492,18 @@ fn check_short_history(seed: u64) -> usize {
             assert!(chain.contains(&OrderId(ids[0])), "seed {seed}: {alias} after {history:?}");
             alias_count += 1;
         }
+    }
+    connection.observe_reports(random.random_range(0..4));
+    connection.log_failed_replaces();
+    connection.log_in_again();
+    for id in (1..=id_count).filter(|id| !model.live_ids.contains(id)) {
+        connection.refuse_replace(id, 1000 + id);
+        let is_ambiguous = [id, 1000 + id].map(|id| connection.is_cancel_ambiguous(id));
+        let is_correct = is_ambiguous == [true; 2] || model.find_order(id).is_none();
+        assert!(is_correct, "seed {seed}: {id} is unknown after {history:?}");
+    }
+    for &id in &model.live_ids {
+        assert_eq!(find_canceled_id(&connection.cancel_order(id)), Some(id), "seed {seed}");
     }
     alias_count
 }
@@ -617,7 +662,7 @@ fn refuses_every_cancel_that_finds_no_order_once_a_replace_is_unrecorded() {
         connection.refuse_replaces(&[(2, 3), (7, 2)], 2 * CAPACITY);
     }
 
-    assert_eq!([2, 3, 4].map(|order_id| connection.cancel_order(order_id)), [[], [], []]);
+    assert_eq!([2, 3, 4].map(|order_id| connection.is_cancel_ambiguous(order_id)), [true; 3]);
     assert_eq!(find_canceled_id(&connection.cancel_order(1)), Some(1));
     assert!(connection.aliases.links.get_count() <= 2 * CAPACITY);
 }

@@ -2,13 +2,15 @@
 //!
 //! Only a replace that changes its order's id has a link. A link is removed only once the reports
 //! prove that it leads to no live order, and is then called exhausted. A full table records no further
-//! replace. Once that has happened, every later cancel that finds no order is refused.
+//! replace. Once that has happened, every later cancel that finds no order is refused
+//! as ambiguous.
 
 mod chain;
 mod exhaustion;
 mod handover;
 mod id_filter;
 
+pub(super) use handover::UnsentReplaces;
 use id_filter::{IdFilter, REBUILD_INTERVAL};
 use lotus_ledger::renames::{LinkData, LinkKey, Links, NewIdState};
 use lotus_types::{Action, OrderId, Report, ReportKind, Request, RequestId, Symbol};
@@ -33,8 +35,6 @@ struct AliasState {
     is_exhausted: bool,
     /// Whether the chain ends here because this replace may have been a duplicate, or was sent elsewhere.
     is_incomplete: bool,
-    /// Whether the new id has named an order that ended, and no report orders that with this lost replace.
-    is_ambiguous: bool,
     /// The replayed reports that may have given the replaced id to another order, and whose requests
     /// were not resent. While there is one, the chain ends here as incomplete.
     recreation_count: u32,
@@ -73,7 +73,7 @@ pub(super) struct Aliases {
     retained_count: usize,
     /// The number of links that a cancel without an outcome may carry, if its rate has cut them.
     cut_lengths: BTreeMap<RequestId, usize>,
-    /// The last replaces that were refused, oldest first. Their links may have been removed.
+    /// The last replaces that the ledger cannot link to their orders, oldest first. Their links may have been removed.
     refused_keys: VecDeque<LinkKey>,
 }
 
@@ -105,6 +105,11 @@ impl Aliases {
     #[inline(always)]
     pub fn may_name_id(&self, order_id: OrderId) -> bool {
         self.has_links() && self.named_ids.may_contain(order_id)
+    }
+
+    /// Returns whether a resent request still needs [`Self::resolve_resend`].
+    pub fn has_unresolved_resends(&self) -> bool {
+        self.resend_count > 0
     }
 
     /// Returns whether it has failed to record a replace.
@@ -193,23 +198,6 @@ impl Aliases {
                 }
             }
         }
-    }
-
-    /// Records that the resent replace `request` may have been a duplicate, and that no live order
-    /// has its new id. It must follow [`Self::resolve_resend`].
-    pub fn record_ambiguity(&mut self, request: &Request) {
-        if let Some(link) = get_created_key(request).and_then(|key| self.links.get_mut(key)) {
-            link.data.is_ambiguous = link.data.is_incomplete;
-        }
-    }
-
-    /// Returns whether `request` is a cancel of an id that no live order has, and that may or may not
-    /// stand for the order of a lost replace. No retry can resolve that.
-    pub fn is_ambiguous_cancel(&self, request: &Request) -> bool {
-        matches!(request.action, Action::Cancel { .. })
-            && self.resend_count == 0
-            && (self.links.find_link(get_named_key(request)))
-                .is_some_and(|(_, link)| link.data.is_ambiguous && !link.data.is_exhausted)
     }
 
     /// Records that `count` replayed reports may have given an order the id that the resent replace

@@ -107,15 +107,11 @@ impl FixState {
                     request,
                     has_succeeded,
                     is_duplicate,
-                    is_created_id_absent,
                     recreation_count,
                 } => {
                     let aliases = member.get_aliases();
                     aliases.resolve_resend(&request, has_succeeded, is_duplicate);
                     aliases.record_recreations(&request, recreation_count);
-                    if is_duplicate.is_none() && is_created_id_absent {
-                        aliases.record_ambiguity(&request);
-                    }
                 }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
@@ -194,6 +190,10 @@ fn handle_event(
         MemberEvent::Report(report) => acceptor.handle_report(shared, &report),
         MemberEvent::Declined { label, reason, retry_after_us } => {
             let reason = match reason {
+                DeclineReason::Refused(RefuseReason::AmbiguousOrderId) => {
+                    acceptor.reject_ambiguous_cancel(shared, &label);
+                    return Ok(());
+                }
                 DeclineReason::Refused(reason) => reason,
                 DeclineReason::Throttled(_) => RefuseReason::Throttled,
                 // The gateway chose the id before it knew the partition's highest, or the leader
@@ -202,7 +202,6 @@ fn handle_event(
             };
             acceptor.handle_refusal(shared, &label, (reason, retry_after_us));
         }
-        MemberEvent::AmbiguousCancel(label) => acceptor.reject_ambiguous_cancel(shared, &label),
         MemberEvent::ReplayComplete(partition, last_report_number) => {
             acceptor.handle_replay_complete(shared, partition, last_report_number);
         }

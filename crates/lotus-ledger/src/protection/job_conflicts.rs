@@ -388,6 +388,7 @@ impl Ledger {
             | Command::SetPermissions(_)
             | Command::Credit(_)
             | Command::CompleteUpgrade(_)
+            | Command::RecordFailedReplaces(_)
             | Command::Checkpoint(..)
             | Command::CheckClaim(..)
             | Command::Expire(_)

@@ -7,7 +7,7 @@ use super::{ChainState, IdChange, Links, NewIdState};
 use crate::session_filter::SessionFilter;
 use crate::session_map::{SessionKey, SessionMap};
 use crate::versioned::AddedIn;
-use crate::{ApplyError, Books, Ledger, RequestCommand, RoutedReport, Step};
+use crate::{ApplyError, Books, Ledger, OutputSink, RequestCommand, RoutedReport, Step};
 use lotus_types::{OrderId, RequestId, SessionId, Symbol, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -116,6 +116,16 @@ impl IdHistory {
     }
 }
 
+/// What the chain of a cancel leads to.
+pub(crate) enum ChainTarget {
+    /// The id of the order that it removes, which is the id that it names if there is none.
+    Order(OrderId),
+    /// That depends on a report that is not retained, or on one that the gateway has yet to replay.
+    Pending,
+    /// No id in the chain leads to a live order, but the chain may lack one.
+    Ambiguous,
+}
+
 /// Returns whether `changes` have the outcome of each of the descending `replace_ids`. An outcome
 /// overrides the earlier reports, which have no entries if they precede the session's first such replace.
 fn has_outcomes(changes: &[IdChange], replace_ids: &[RequestId]) -> bool {
@@ -131,22 +141,20 @@ impl Ledger {
         postcard::serialize_with_flavor(&self.sessions.id_history, size).expect("it only counts")
     }
 
-    /// Returns the id of the order that `cancel` removes, which is the id that it names if there is
-    /// none. Returns `None` if that depends on ids that the chain lacks, a report that is not retained,
-    /// or one that the gateway has yet to replay.
+    /// Returns the order that `cancel` means.
     #[cold]
     pub(crate) fn resolve_chain<S>(
         &self,
         (cancel, state): (&RequestCommand, &ChainState),
         step: &Step<'_, impl Books, S>,
-    ) -> Result<Option<OrderId>, ApplyError> {
+    ) -> Result<ChainTarget, ApplyError> {
         let (session, named_id) = (cancel.session, cancel.action.get_order_id());
         let symbol = self.get_symbol(cancel.instrument, step.position)?;
         let first_live_id = step.find_live_id(cancel)?;
         match first_live_id {
             None if state.is_incomplete && self.sessions.get(session).is_some() => {}
             Some(live_id) if live_id != named_id => {}
-            _ => return Ok(Some(named_id)),
+            _ => return Ok(ChainTarget::Order(named_id)),
         }
         let mut order_ids = [&[named_id], &*cancel.previous_order_ids].concat();
         order_ids.sort_unstable();
@@ -160,10 +168,10 @@ impl Ledger {
             Some(*id)
         }));
         if !(has_all_changes || self.rules_version >= 4 && has_outcomes(&changes, &replace_ids)) {
-            return Ok(None);
+            return Ok(ChainTarget::Pending);
         } else if changes.is_empty() && state.links.iter().all(|link| link.1 == NewIdState::Unused)
         {
-            return Ok(first_live_id);
+            return Ok(first_live_id.map_or(ChainTarget::Ambiguous, ChainTarget::Order));
         }
         charge_reductions(order_ids.len() + changes.len());
         let (mut renames, mut new_id) = (Links::<()>::default(), named_id);
@@ -192,9 +200,24 @@ impl Ledger {
         let found = step.read_book(cancel.instrument, |book| {
             candidates.find(|&(order_id, _)| book.contains_order(session, order_id))
         })?;
-        Ok(found.map_or(is_complete.then_some(named_id), |(order_id, is_certain)| {
-            is_certain.then_some(order_id)
-        }))
+        Ok(match found {
+            Some((order_id, true)) => ChainTarget::Order(order_id),
+            Some((_, false)) => ChainTarget::Pending,
+            None if is_complete => ChainTarget::Order(named_id),
+            None => ChainTarget::Ambiguous,
+        })
+    }
+
+    #[cold]
+    pub(crate) fn refuse_ambiguous_cancel(
+        &self,
+        cancel: &RequestCommand,
+        sink: &mut impl OutputSink,
+    ) {
+        match self.sessions.find_sender(cancel) {
+            Some((_, gateway)) if self.rules_version >= 5 => sink.handle_ambiguity(gateway, cancel),
+            _ => self.refuse_request(cancel, sink),
+        }
     }
 
     /// Returns the selected changes of the connection's reports after `report_number`, newest first,

@@ -10,10 +10,11 @@ mod id_change;
 mod links;
 mod rejected;
 
-pub(crate) use history::IdHistory;
+pub(crate) use history::{ChainTarget, IdHistory};
 use id_change::IdChange;
 pub use links::{Link, LinkData, LinkKey, Links};
 use lotus_types::OrderId;
+pub use rejected::{FailedReplace, FailedReplaces};
 use serde::{Deserialize, Serialize};
 
 /// What the reports show about the new id of a replace. It is part of the journal format.

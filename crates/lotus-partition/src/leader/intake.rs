@@ -143,6 +143,11 @@ impl Intake<'_> {
                 let pong = Downstream::Pong { send_time, dominant_firm: firm };
                 self.leader.partition.send_unbuffered((gateway, nonce), &pong)
             }
+            (Upstream::FailedReplaces(replaces), Some(_)) => {
+                if ledger.get_rules_version() >= 5 {
+                    self.leader.propose_command(&Command::RecordFailedReplaces(replaces));
+                }
+            }
             (Upstream::CheckClaim(claim), Some(_)) => {
                 let is_valid = ledger.check_report_number(claim.session, claim.number).is_ok();
                 let answer = Downstream::ClaimChecked(claim, is_valid.then_some(Ok(())));

@@ -135,6 +135,10 @@ impl FixConnection {
     }
 }
 
+/// The text tells it from the 380=1 of an order whose state is not retained.
+const AMBIGUOUS_CANCEL: &str = "35=j|379=c|380=1|58=OrigClOrdID (41) is ambiguous because it may be \
+    that of a failed replace; cancel under the ClOrdID of the order's last report";
+
 fn run_scenario(script: impl FnOnce(&mut Simulation) -> Verdict) {
     let adjust_plan = |plan: &mut crate::plan::Plan| {
         super::requests::set_default_limits(&mut plan.venue);
@@ -315,7 +319,16 @@ fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str)
         simulation.run_for(ROUND_TRIP)?;
         second.send_request(simulation, "F", logon_number + 1, "11=c|41=b");
 
-        second.expect_message(simulation, expected)
+        second.expect_message(simulation, expected)?;
+        if expected != AMBIGUOUS_CANCEL {
+            return Ok(());
+        }
+        // A further failed replace inherits the ambiguity, and neither cancel has removed the order.
+        second.send_request(simulation, "G", logon_number + 2, "11=d|41=b|38=8");
+        second.send_request(simulation, "F", logon_number + 3, "11=e|41=d");
+        second.expect_message(simulation, &expected.replace("379=c", "379=e"))?;
+        second.send_request(simulation, "F", logon_number + 4, "11=f|41=a");
+        second.expect_message(simulation, "150=4|11=f|41=a")
     });
 }
 
@@ -371,7 +384,7 @@ fn cancels_no_order_that_another_login_has_entered_under_the_old_id_of_a_resent_
             simulation.run_for(2 * ROUND_TRIP)?;
             second.send_request(simulation, "F", 5, "11=c|41=8");
 
-            second.expect_message(simulation, "35=j|379=c|380=4")
+            second.expect_message(simulation, AMBIGUOUS_CANCEL)
         });
     }
 }
@@ -430,7 +443,7 @@ fn cancels_the_order_of_a_rejected_and_resent_replace_onto_the_id_of_a_filled_or
 
 #[test]
 fn rejects_a_cancel_as_ambiguous_if_a_fill_of_its_id_may_precede_a_lost_replace() {
-    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "35=j|379=c|380=1");
+    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, AMBIGUOUS_CANCEL);
 }
 
 #[test]

@@ -117,7 +117,10 @@ fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
         connection.send_requests(simulation, 11, actions.map(|action| (symbol, action)));
 
         let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        assert_eq!(list_refusals(&messages), [11, 13].map(|id| (id, RefuseReason::Overloaded)));
+        assert_eq!(
+            list_refusals(&messages),
+            [11, 13].map(|id| (id, RefuseReason::AmbiguousOrderId))
+        );
         assert_eq!(find_canceled_id(&messages), Some(6));
         Ok(())
     });
@@ -125,6 +128,15 @@ fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
 
 #[test]
 fn refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refused() {
+    cancel_refused_replace_after_restart(GATEWAYS[0]);
+}
+
+#[test]
+fn refuses_a_restarted_clients_cancel_of_a_replace_that_another_node_has_refused() {
+    cancel_refused_replace_after_restart(GATEWAYS[1]);
+}
+
+fn cancel_refused_replace_after_restart(gateway: usize) {
     run_connected(set_default_limits, |simulation, mut connection| {
         let symbol = simulation.plan.probe_symbols[0];
         connection.send_requests(
@@ -141,13 +153,13 @@ fn refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refuse
         connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
         connection.close(simulation);
         simulation.run_for(ROUND_TRIP)?;
-        let mut restarted = Connection::log_in(simulation, GATEWAYS[0], 2);
+        let mut restarted = Connection::log_in(simulation, gateway, 2);
         restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
 
         restarted.send_requests(simulation, 11, [2, 6].map(|id| (symbol, create_cancel(id))));
 
         let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        assert_eq!(list_refusals(&messages), [(11, RefuseReason::Overloaded)]);
+        assert_eq!(list_refusals(&messages), [(11, RefuseReason::AmbiguousOrderId)]);
         assert_eq!((messages.len(), find_canceled_id(&messages)), (2, None), "{messages:?}");
         Ok(())
     });
@@ -172,7 +184,7 @@ fn shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended() {
         restarted.send_requests(simulation, 11, actions.map(|action| (symbol, action)));
 
         let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        assert_eq!(list_refusals(&messages), [(11, RefuseReason::Overloaded)]);
+        assert_eq!(list_refusals(&messages), [(11, RefuseReason::AmbiguousOrderId)]);
         let (mut live_ids, mut listed_ids, mut unknown_count) = (Vec::new(), Vec::new(), 0);
         for message in messages {
             let ServerMessage::Report(report) = message else { continue };
@@ -600,7 +612,7 @@ fn keeps_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_canc
         connection.send_action(simulation, 0, 20_001, create_cancel(100));
 
         let messages = connection.receive_messages(simulation, SECOND)?;
-        assert_eq!(list_refusals(&messages), [(20_000, RefuseReason::Overloaded)]);
+        assert_eq!(list_refusals(&messages), [(20_000, RefuseReason::AmbiguousOrderId)]);
         assert_eq!(find_canceled_id(&messages), Some(1));
         Ok(())
     });

@@ -56,6 +56,7 @@ pub(super) fn submit_with_retries(
             _ => client.submit(symbol, action, timeout)?,
         };
         let (cause, retry_after) = match outcome {
+            Outcome::Refused { reason: RefuseReason::AmbiguousOrderId, .. } => return Ok(outcome),
             Outcome::Refused { reason, retry_after } => (reason.to_string(), retry_after),
             Outcome::Voided => ("the connection ended".to_owned(), Duration::ZERO),
             _ => return Ok(outcome),
