@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// The ended connections whose replaces wait for one partition's stream. Overflow drops the newest.
 const MAX_UNSENT_COUNT: usize = 1024;
+/// The requests in flight that are examined when a connection ends.
+const MAX_SCAN_COUNT: usize = 256;
 
 /// The failed replaces that wait for each partition's stream to open.
 pub(crate) type UnsentReplaces = BTreeMap<PartitionId, Vec<FailedReplaces>>;
@@ -33,17 +35,32 @@ impl Aliases {
         }
     }
 
-    /// Returns the new ids of the refused replaces that may still stand for a live order, each with
-    /// the id that it has replaced, if that is known.
-    pub(super) fn take_refused_ids(&mut self) -> Vec<(Symbol, OrderId, Option<OrderId>)> {
-        let mut keys = Vec::from(std::mem::take(&mut self.refused_keys));
+    /// Returns the refused replaces and the `unanswered` ones that may still lead to a live order,
+    /// oldest first. An unanswered one may be lost, or rejected because it names an alias.
+    pub(super) fn list_failed_replaces<'a>(
+        &mut self,
+        unanswered: impl Iterator<Item = &'a Request>,
+    ) -> Vec<FailedReplace> {
+        let unanswered = unanswered.inspect(|_| charge_reductions(1));
+        let unanswered = unanswered.filter(|request| request.action.changes_order_id());
+        let mut keys =
+            Vec::from_iter(unanswered.filter_map(get_created_key).take(MAX_REFUSED_COUNT));
+        keys.extend(&self.refused_keys);
         keys.sort_unstable_by_key(|key| key.2);
-        let find_ids = |key @ (symbol, new_id, _)| {
-            let link = self.links.get_mut(key)?;
-            (link.state.is_valid() && !link.data.is_exhausted)
-                .then(|| (symbol, new_id, link.get_previous().map(|previous| previous.0)))
+        let find_replace = |key @ (symbol, new_order_id, _)| {
+            // Its state does not count, because a report that is under way can change that.
+            let link = self.links.get_mut(key).filter(|link| !link.data.is_exhausted)?;
+            Some(FailedReplace { symbol, order_id: link.get_previous()?.0, new_order_id })
         };
-        keys.into_iter().filter_map(find_ids).collect()
+        keys.into_iter().filter_map(find_replace).collect()
+    }
+
+    /// Returns the new ids of the refused replaces that may still stand for a live order.
+    fn take_refused_ids(&mut self) -> Vec<(Symbol, OrderId)> {
+        let keys = self.refused_keys.drain(..);
+        let keys =
+            keys.filter(|&key| self.links.get_mut(key).is_some_and(|it| !it.data.is_exhausted));
+        keys.map(|(symbol, order_id, _)| (symbol, order_id)).collect()
     }
 }
 
@@ -91,27 +108,23 @@ impl Member {
 
     /// Passes those ids on when the connection ends. A FIX session has its checkpoint instead.
     pub fn store_refused_ids(&mut self) {
-        let aliases = self.aliases.as_mut().filter(|_| self.adapter.is_none());
-        let Some(ids) = aliases.map(|it| it.take_refused_ids()).filter(|ids| !ids.is_empty())
-        else {
+        let (gateway, session, login_epoch) = (&self.gateway, self.session, self.login.epoch);
+        let Some(aliases) = self.aliases.as_mut().filter(|_| self.adapter.is_none()) else {
             return;
         };
-        let (gateway, session, login_epoch) = (&self.gateway, self.session, self.login.epoch);
-        gateway
-            .hub
-            .store_refused_ids(session, ids.iter().map(|&(symbol, id, _)| (symbol, id)).collect());
-        if gateway.peers.get_cluster_version() < 5 {
-            return;
-        }
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
-        for (symbol, new_order_id, order_id) in ids {
-            let Some(order_id) = order_id else { continue };
-            let partition = symbol.get_partition(gateway.get_partition_count());
-            partitions.entry(partition).or_default().push(FailedReplace {
-                symbol,
-                order_id,
-                new_order_id,
-            });
+        if gateway.peers.get_cluster_version() >= 5 {
+            let in_flight = self.attachments.iter().flat_map(|it| it.queue.in_flight.iter().rev());
+            let unanswered = in_flight.take(MAX_SCAN_COUNT).map(|entry| &entry.request);
+            for replace in aliases.list_failed_replaces(unanswered) {
+                let partition = replace.symbol.get_partition(gateway.get_partition_count());
+                partitions.entry(partition).or_default().push(replace);
+            }
+        }
+        if let ids = aliases.take_refused_ids()
+            && !ids.is_empty()
+        {
+            gateway.hub.store_refused_ids(session, ids);
         }
         for (partition, replaces) in partitions {
             let mut unsent_replaces = gateway.unsent_replaces.borrow_mut();

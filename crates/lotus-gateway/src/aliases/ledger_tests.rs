@@ -110,15 +110,14 @@ impl Connection {
         self.aliases = Aliases { capacity: self.capacity, ..Aliases::new(false) };
     }
 
-    /// Logs the refused replaces, as a gateway does when their connection ends.
-    fn log_failed_replaces(&mut self) {
-        let replaces = self.aliases.take_refused_ids().into_iter();
-        let replaces = replaces.filter_map(|(symbol, new_order_id, order_id)| {
-            Some(FailedReplace { symbol, order_id: order_id?, new_order_id })
-        });
-        let (login_epoch, replaces) = (self.login_token, replaces.collect());
+    /// Logs the refused replaces, as a gateway does when their connection ends. Returns their new ids.
+    fn log_failed_replaces(&mut self) -> Vec<u64> {
+        let replaces = self.aliases.list_failed_replaces(self.in_flight.values());
+        let login_epoch = self.login_token;
         let command = FailedReplaces { session: SESSION, login_epoch, replaces };
+        let new_ids = command.replaces.iter().map(|it| it.new_order_id.0).collect();
         self.apply_command(Command::RecordFailedReplaces(command.into()));
+        new_ids
     }
 
     /// Returns whether a cancel of `order_id` is refused as ambiguous, and fails if it has an effect.
@@ -367,12 +366,17 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                 Vec::new()
             }
             75..95 => {
+                let cancel = connection
+                    .create_request(Action::Cancel { order_id: OrderId(id), side: Side::Buy });
+                let (chain, _) = connection.aliases.find_chain(&cancel, false, 0);
+                let may_be_lost =
+                    chain.iter().map(|it| it.0).chain([id]).any(|id| model.is_lost_alias(id));
                 let ambiguity_count = connection.reports.ambiguity_count;
                 let (reports, expected) = (connection.cancel_order(id), model.find_order(id));
                 let is_ambiguous = connection.reports.ambiguity_count > ambiguity_count;
                 let (actual, has_overflowed) =
                     (find_canceled_id(&reports), connection.aliases.has_overflowed());
-                let is_lost = is_ambiguous && expected.is_none() && model.is_lost_alias(id);
+                let is_lost = is_ambiguous && expected.is_none() && may_be_lost;
                 let is_correct = match reports.is_empty() {
                     true if is_ambiguous => {
                         is_lost || !model.live_ids.contains(&id) && has_overflowed
@@ -393,8 +397,9 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
             }
             95..97 => connection.apply_action(SESSION, MASS_CANCEL),
             97 => {
-                if seed % 4 > 0 {
-                    connection.log_failed_replaces();
+                if !seed.is_multiple_of(4) {
+                    let new_ids = connection.log_failed_replaces();
+                    model.rejected_ids.extend(new_ids.into_iter().map(|id| (id, true)));
                 }
                 connection.log_in_again();
                 model.aliases.clear();
