@@ -1,7 +1,5 @@
 # Cluster seeds that failed without a diagnosis
 
-Seed 201019 is still open.
-
 ## Seed 4449: a plan whose archive was slower than its members
 
 Two followers stayed `Stalled` after all faults had ended. They advanced, but stayed at the plan's `max_backlog_bytes` of 15,456.
@@ -20,9 +18,6 @@ logged that login's attach only on its return. The checker allows for such a lat
 which refused it on resuming, and that socket's close counted as the start. A refused login is never attached, so it no longer interrupts the interval. A login without an answer still does.
 The test is `continues_an_interval_only_across_a_refused_login`.
 
-## Seed 201019, open: no order for 1 s after a leader's pause
+## Seed 201019: no order for 1 s after a leader's pause
 
-It failed at `e0b38106`. The leader paused 13 ms after another replica's node had restarted. That replica was elected 3 ms later, and refused orders for the remaining second. Its log shows no dispute about a digest.
-
-The likely cause is the gate of cancel on disconnect, which was enabled. A started node opens it when a sample, every 20 ms, finds another leader, and otherwise waits for 1 s as after an outage. This node followed a leader for only 15 ms.
-With a sample at each change of a leader the seed passes, but that also changes its timing. A directed test of a restart and an election 5 ms later passed without that change too, so the cause is unconfirmed and the change was not kept.
+It is [a bug](bugs/restarted_leader_waits_for_disconnect_gate.md), and fixed.

@@ -88,6 +88,8 @@ impl Presence {
         let system = parent.get_system().clone();
         let address =
             system.create_address("presence", ProcessOptions::with_class(Class::Background));
+        options.peers.subscribe_leaders(address.get_waker());
+        options.peers.subscribe_suspicion(address.get_waker());
         parent.start_child(&address, Restart::Permanent, move || Self {
             leases: Leases::default(),
             availability: Availability::new(convert_to_milliseconds(system.get_time())),
@@ -216,6 +218,7 @@ impl Process for Presence {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.sample_closed_partitions();
         if let Some(frame) = self.inbox.pop_front() {
             let now = self.get_time();
             // After a stall, this can run before the timer does.

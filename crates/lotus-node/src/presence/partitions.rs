@@ -5,8 +5,8 @@
 //! request and makes no transition until its leader has proposed the cancels that are due. An isolated
 //! leader cannot know which are, so it waits if any session has protected orders.
 
-use super::Presence;
 use super::availability::LONG_OUTAGE_MS;
+use super::{Presence, PresenceOptions};
 use lotus_frames::Milliseconds;
 use lotus_ledger::{Ledger, SessionRecord};
 use lotus_transport::GroupId;
@@ -73,6 +73,15 @@ impl Presence {
     pub(super) fn defer_cancel(&mut self, record: &SessionRecord, time: Milliseconds) -> bool {
         self.slow_commit_time.is_some_and(|slow_time| time < slow_time + LONG_OUTAGE_MS)
             && self.leases.defer_cancel(record.session, record.get_login(), time)
+    }
+
+    /// Must follow each change of a leader. A node may follow one only between two samples, and that
+    /// shows that the partition has had no outage.
+    pub(super) fn sample_closed_partitions(&mut self) {
+        let PresenceOptions { partitions, gate, .. } = &self.options;
+        if partitions.list_partitions().iter().any(|partition| !gate.is_open(partition.id)) {
+            self.sample_partitions(self.get_time());
+        }
     }
 
     /// Updates the gate and `slow_commit_time`.

@@ -588,6 +588,29 @@ fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
     });
 }
 
+/// The successor follows its leader only between two of its samples, and an order is due to be canceled.
+#[test]
+fn trades_at_once_with_a_leader_that_has_restarted_just_before_its_election() {
+    let adjust_plan = |plan: &mut Plan| plan.set_typical_timing(MILLISECOND / 10);
+    run_with_plan(GRACE_PERIOD, adjust_plan, 0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let leader = simulation.find_leader(PARTITION).unwrap();
+        let voters = super::scenarios::get_status(simulation, leader).voters;
+        let successor = voters.iter().map(|it| it.get_index()).find(|&it| it != leader).unwrap();
+        stop_client(simulation);
+        simulation.run_for(SECOND + 35 * MILLISECOND)?;
+        run_fault(simulation, &create_kill(&[successor]), 0)?;
+        simulation.run_for(10 * MILLISECOND)?;
+
+        simulation.check_failover(&create_kill(&[leader]))?;
+
+        assert_eq!(simulation.find_leader(PARTITION), Some(successor));
+        assert!(simulation.longest_outage <= 40 * MILLISECOND, "{}", simulation.longest_outage);
+        simulation.end_fault(&create_kill(&[leader]));
+        simulation.wait_until_healthy()
+    });
+}
+
 #[test]
 fn makes_no_transition_on_an_isolated_leader_while_a_session_has_protected_orders() {
     use lotus_types::{TradingPhase, Transition};
