@@ -13,8 +13,11 @@ Status: open
   - A vote must outlast its process. Otherwise A votes, restarts with a repaired binary and forms a majority with C, while the leader skips on the votes of A and B. That needs a new stored record.
   - It adds stops. With one replica down, the leader acknowledges nothing while the other standby rebuilds its state or falls behind in applying. Today it needs only that standby's disk, as F3 promises. Such a rebuild follows every restart and catch-up, whereas this bug needs a defect in the book.
 - **If C never received the command.** A leader could know that, but not that it stays so. C can return while the skip record is in flight, fetch the command from either replica, and apply it before the record arrives, because a commit index reaches it in steps. Preventing that needs a barrier in replication: no replica may reveal a commit index between the command and its skip record. It was not built, and would not cover a replica that fails after the command was sent.
-- **Second reading.** Verdict: refuted as a proof that no fix exists. The two runs show only that a majority is unsafe while replicas publish at once, and the protocol above is a fix with a cost. An operator's statement that C is stopped and ran the same binary would be a cheaper one. Healing already skips without C's vote, so the second run applies to it too if C stays cut off for that long.
-- **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
+- **Second reading.** Verdict: refuted as a proof that no fix exists. The two runs show only that a majority is unsafe while replicas publish at once, and the protocol above is a fix with a cost. An operator's statement that C is stopped and ran the same binary would be a cheaper one.
+- **Healing does not end the stop,** because [the replaced replica may have published the result](healing_skips_reported_command.md) too.
+- **What is proven.** No rule ends the stop without an operator while two things hold: an order is reported after one round of replication, and a commit needs only a standby's disk (F3).
+  Under those, C may be the leader, commit the command with A's disk, apply and report it, and be cut off before A and B fail on it. In the other run C fails on it too, and dies.
+  A and B get the same messages in both. The first run must never skip, and the second must skip to end the stop. The protocol above escapes that only by giving up both properties for every order.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
 - **An operator can end the wait.** `lotus admin skip-without` states that the absent nodes run the same release, which is the fact that tells the two runs apart. The leader counts that as their vote on the command that it waits to skip,
   only while it suspects them, and discards it like any vote when their link changes. The test is `skips_a_command_without_a_stopped_node_on_the_statement_of_an_operator` in the `members` suite.

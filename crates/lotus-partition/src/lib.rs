@@ -258,6 +258,8 @@ impl Partition {
             phase: self.get_phase(),
             stop_cause: self.find_stop().map(|stop| stop.0),
             long_entry: self.applier.call(|applier, _| applier.find_long_entry()).ok().flatten(),
+            former_voters: (self.applier.call(|applier, _| applier.list_former_voters()))
+                .unwrap_or_default(),
             wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,

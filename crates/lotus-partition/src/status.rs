@@ -1,7 +1,7 @@
 //! What a replica reports to operators.
 
 use lotus_replication::GroupStatus;
-use lotus_types::PartitionId;
+use lotus_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 /// The state of one replica of a partition.
@@ -17,6 +17,10 @@ pub struct PartitionStatus {
     /// The entry that it has been applying for over a second. No request is answered meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub long_entry: Option<LongEntry>,
+    /// The nodes that have ceased to be voters since the command that it waits to skip. An operator
+    /// must vote for them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_voters: Vec<NodeId>,
     /// Why this leader does not follow the schedule.
     pub wait_cause: Option<lotus_days::WaitCause>,
     /// The number of instruments, including probes and delisted ones.

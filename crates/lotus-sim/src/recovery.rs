@@ -1,10 +1,26 @@
-//! The operator's part in a forced recovery.
+//! The operator's part in a forced recovery and in a skip.
 
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::simulation::Simulation;
 use lotus_transport::{GroupId, Recovery, RecoveryList};
 
 impl Simulation {
+    /// Runs `lotus admin skip-without` for the nodes that have ceased to be voters since a poisoned command.
+    pub fn vote_for_former_voters(&mut self) {
+        let is_active = |node: &&mut crate::node::SimulatedNode| {
+            self.has_poisoned_commands && node.is_running(self.now)
+        };
+        for node in self.nodes.iter_mut().filter(is_active) {
+            let partitions = node.get_status().into_iter().flat_map(|status| status.partitions);
+            for status in partitions.filter(|status| !status.former_voters.is_empty()) {
+                node.access_partition(self.now, status.partition, |node| {
+                    let applier = &node.find_partition(status.partition)?.applier;
+                    applier.call(|it, _| it.add_operator_skip_votes(&status.former_voters)).ok()
+                });
+            }
+        }
+    }
+
     /// Overrides the replica of `group` on `node`, and returns whether it was waiting for that.
     pub fn force_group(&mut self, node: usize, group: GroupId, is_majority_lost: bool) -> bool {
         let partition = lotus_types::PartitionId(group.0);

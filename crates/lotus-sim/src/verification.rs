@@ -51,7 +51,10 @@ impl Simulation {
     }
 
     fn wait_until_trading(&mut self) -> Verdict {
-        let check_cluster = |simulation: &mut Self| simulation.check_cluster(false);
+        let check_cluster = |simulation: &mut Self| {
+            simulation.vote_for_former_voters();
+            simulation.check_cluster(false)
+        };
         self.poll_during_backfill(
             RECOVERY_TIMEOUT,
             crate::simulation::POLL_INTERVAL,
@@ -76,6 +79,7 @@ impl Simulation {
     pub fn check_majority_loss(&mut self) -> Result<bool, Vec<String>> {
         let mut wait_start = None;
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
+            simulation.vote_for_former_voters();
             let (now, mut partitions) = (simulation.now, simulation.plan.iterate_partitions());
             let is_waiting = partitions.any(|partition| simulation.is_awaiting_operator(partition));
             wait_start = is_waiting.then(|| wait_start.unwrap_or(now));

@@ -11,6 +11,7 @@ use lotus_replication::{GroupStatus, Readiness, RecoveryPhase};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId};
 use serde::Serialize;
+use std::collections::BTreeSet;
 
 /// One partition, as its replicas see it.
 #[derive(Clone, Debug, Serialize)]
@@ -33,6 +34,9 @@ pub struct PartitionSummary {
     /// The entry that the leader, or without one any replica, has been applying for over a second.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub long_entry: Option<LongEntry>,
+    /// The nodes that have ceased to be voters since the command that it waits to skip.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former_voters: Vec<u16>,
     /// Whether that replica has started any generation that was due.
     #[serde(skip)]
     pub has_resumed: bool,
@@ -227,11 +231,13 @@ impl PartitionSummary {
             format!(
                 "nodes {nodes:?}, without which the restarted node {node} cannot verify its log"
             )
-        } else if !unreachable.is_empty()
-            && !list_replicas(&format_variant(PartitionPhase::AwaitingSkip)).is_empty()
+        } else if let nodes = BTreeSet::from_iter(unreachable.iter().chain(&self.former_voters))
+            && !nodes.is_empty()
+            && self.find_node_awaiting_skip().is_some()
         {
+            let nodes = Vec::from_iter(nodes);
             format!(
-                "nodes {unreachable:?}, without which only `lotus admin skip-without` skips a command that panics"
+                "nodes {nodes:?}, without which only `lotus admin skip-without` skips a command that panics"
             )
         } else {
             "a recovery, a rebuild or an election".to_owned()
@@ -275,6 +281,7 @@ struct ReplicaView<'a> {
     phase: PartitionPhase,
     is_stopped: bool,
     long_entry: Option<LongEntry>,
+    former_voters: &'a [NodeId],
     is_generation_current: bool,
     replica: &'a GroupStatus,
 }
@@ -291,6 +298,7 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
             phase,
             is_stopped: false,
             long_entry: None,
+            former_voters: &[],
             is_generation_current: true,
             replica,
         });
@@ -300,6 +308,7 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
         phase: partition.phase,
         is_stopped: partition.stop_cause.is_some(),
         long_entry: partition.long_entry,
+        former_voters: &partition.former_voters,
         is_generation_current: partition.is_generation_current,
         replica: &partition.replica,
     })
@@ -461,6 +470,9 @@ pub(super) fn summarize_group(
         is_mirroring,
         is_unknown,
         long_entry,
+        former_voters: Vec::from_iter(BTreeSet::from_iter(
+            views().flat_map(|(_, view)| view.former_voters).map(|node| node.0),
+        )),
         wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
             get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
         }),
@@ -514,6 +526,7 @@ mod tests {
             is_elected: false,
             wait_cause: None,
             long_entry: None,
+            former_voters: Vec::new(),
             has_resumed: false,
             lacks_demoted_voter: false,
             term: 1,
@@ -540,14 +553,15 @@ mod tests {
 
     #[test]
     fn names_the_node_without_which_no_command_is_skipped() {
-        let partition =
+        let mut partition =
             create_summary([(0, "awaiting_skip"), (1, "unreachable"), (2, "awaiting_skip")]);
+        partition.former_voters = vec![1, 5];
 
         let text = partition.describe_wait();
 
         assert_eq!(
             text,
-            "nodes [1], without which only `lotus admin skip-without` skips a command that panics"
+            "nodes [1, 5], without which only `lotus admin skip-without` skips a command that panics"
         );
     }
 

@@ -210,7 +210,16 @@ impl Applier {
 
     /// Records that `voter` has failed twice on the command at `position`.
     pub fn handle_skip_vote(&mut self, voter: NodeId, position: CommandPosition) {
-        self.skip_votes.handle_vote(voter, position, &self.partition);
+        self.skip_votes.record_vote(voter, position);
+        if let Phase::AwaitingSkip(wait) = &self.phase {
+            self.skip_votes.propose_agreed_skip(wait, &self.partition);
+        }
+    }
+
+    /// Returns the nodes that have ceased to be voters since the command that it waits to skip.
+    pub(crate) fn list_former_voters(&self) -> Vec<NodeId> {
+        let Phase::AwaitingSkip(wait) = &self.phase else { return Vec::new() };
+        wait.find_former_voters(&self.partition).iter().collect()
     }
 
     /// Records an operator's statement that the absent `nodes` fail on the command that this replica
@@ -220,11 +229,15 @@ impl Applier {
         let (Phase::AwaitingSkip(wait), Some(_)) = (&self.phase, group.get_serving_term()) else {
             return false;
         };
-        for node in group.get_voters().into_iter().filter(|node| nodes.contains(node)) {
-            if node != peers.get_local_node() && peers.is_suspected(node) {
-                self.skip_votes.handle_vote(node, wait.position, &self.partition);
+        let is_absent = |&node: &NodeId| node != peers.get_local_node() && peers.is_suspected(node);
+        let absent_voters = group.get_voters().into_iter().filter(is_absent);
+        // A former voter cannot vote even if its node runs, because its replica is deleted.
+        for node in absent_voters.chain(wait.find_former_voters(&self.partition).iter()) {
+            if nodes.contains(&node) {
+                self.skip_votes.record_vote(node, wait.position);
             }
         }
+        self.skip_votes.propose_agreed_skip(wait, &self.partition);
         true
     }
 
@@ -406,8 +419,9 @@ impl Applier {
             Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
                 if partition.last_failure.replace(Some(position)) == Some(position) {
                     tracing::error!(partition = %partition.id, ?position, "failed twice on a command; voting to skip it");
+                    let (scanned_index, logged_voters) = (*last_index, job.voters_since_failure);
                     self.phase =
-                        Phase::AwaitingSkip(SkipWait { position, scanned_index: *last_index });
+                        Phase::AwaitingSkip(SkipWait { position, scanned_index, logged_voters });
                     context.set_timer(context.get_time());
                 } else {
                     self.start_rebuild();

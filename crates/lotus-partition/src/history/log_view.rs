@@ -7,6 +7,7 @@ use lotus_ledger::{
     Amendments, Command, CommandPosition, DiscardedRequests, EntryHeader, GenerationStart,
 };
 use lotus_replication::{Group, TermStart};
+use lotus_transport::NodeSet;
 use std::ops::{ControlFlow, Range};
 
 /// The unarchived entries that a query may capture. A working archive lags by under half of this.
@@ -161,6 +162,16 @@ impl LogView {
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(amendments)
+    }
+
+    /// Returns the nodes that are voters in any entry from `first_index` on.
+    pub fn find_voters(&self, first_index: u64) -> Result<NodeSet, HistoryError> {
+        let mut voters = NodeSet::default();
+        self.visit_entries(first_index, |entry| {
+            voters = voters | NodeSet(entry.configuration.voters);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(voters)
     }
 
     /// Returns the first entry that an override after `fork_count` has committed. `range` is that of

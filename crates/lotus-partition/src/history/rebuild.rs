@@ -10,6 +10,7 @@ use lotus_journal::Entry;
 use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_runtime::{Job, JobPanic, JobQueue};
+use lotus_transport::NodeSet;
 use lotus_types::{FeedMessage, charge_reductions, get_reduction_count};
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -29,9 +30,14 @@ pub(crate) struct Rebuilt {
     amended_index: u64,
 }
 
+/// The result of a job, its log, and [`RebuildJob::voters_since_failure`].
+type JobOutput = (Result<Rebuilt, HistoryError>, LogView, NodeSet);
+
 /// A rebuild in the background. Dropping it ends the job before its next entry.
 pub(crate) struct RebuildJob {
-    job: Job<Option<(Result<Rebuilt, HistoryError>, LogView)>>,
+    job: Job<Option<JobOutput>>,
+    /// If the result is a book's failure, the voters of all entries from the failing one on.
+    pub voters_since_failure: NodeSet,
     /// The last entry inside which a job has ended.
     pub paused_index: Option<u64>,
     _interest: Arc<()>,
@@ -45,19 +51,23 @@ impl RebuildJob {
         let ledger = previous.as_ref().map(|previous| &previous.replay.ledger);
         let paused_index = ledger.filter(|it| it.is_paused()).map(|it| it.applied_index + 1);
         let rebuild = move || {
-            let result = (!log.is_abandoned()).then(|| match previous {
+            let mut result = (!log.is_abandoned()).then(|| match previous {
                 Some(previous) => continue_rebuild(*previous, &log, &options, hash_seed),
                 None => rebuild_partition(&log, &options, hash_seed),
             })?;
+            let mut voters = NodeSet::default();
+            if let Err(HistoryError::Apply(ApplyError::BookFailed(position))) = result {
+                result = log.find_voters(position.index).map(|found| voters = found).and(result);
+            }
             // This thread frees the entries, unless another job needs them.
             if !result.as_ref().is_ok_and(|rebuilt| rebuilt.replay.ledger.is_paused()) {
                 log.tail = Vec::new();
             }
-            Some((result, log))
+            Some((result, log, voters))
         };
         let (queue, waker) = (JobQueue::Rebuild(id.0), partition.applier.get_waker());
         let job = partition.system.spawn_job(queue, waker, rebuild);
-        Self { job, paused_index, _interest: interest }
+        Self { job, voters_since_failure: NodeSet::default(), paused_index, _interest: interest }
     }
 
     /// Returns the result, or continues a rebuild whose job has ended inside an entry.
@@ -66,11 +76,14 @@ impl RebuildJob {
         partition: &Partition,
     ) -> Option<Result<Result<Rebuilt, HistoryError>, JobPanic>> {
         match self.job.try_take()?.transpose()? {
-            Ok((Ok(rebuilt), log)) if rebuilt.replay.ledger.is_paused() => {
+            Ok((Ok(rebuilt), log, _)) if rebuilt.replay.ledger.is_paused() => {
                 *self = Self::spawn(partition, log, Some(Box::new(rebuilt)));
                 None
             }
-            result => Some(result.map(|(result, _)| result)),
+            result => Some(result.map(|(result, _, voters)| {
+                self.voters_since_failure = voters;
+                result
+            })),
         }
     }
 }

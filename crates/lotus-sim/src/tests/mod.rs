@@ -44,6 +44,7 @@ mod seeds;
 mod shards;
 mod site_promotions;
 mod sites;
+mod skips;
 mod stale_feed;
 mod stalls;
 mod storage;

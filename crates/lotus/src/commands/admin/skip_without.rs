@@ -23,7 +23,7 @@ may publish its trades, which the skip would undo.";
 /// Without --run-same-release it only shows those partitions.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The nodes that are down or cut off
+    /// The nodes that are down, cut off or replaced
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<u16>,
     /// Directory of the cluster
@@ -40,8 +40,9 @@ pub struct Arguments {
 impl Arguments {
     fn list_waiting_partitions<'a>(&self, status: &'a ClusterStatus) -> Vec<&'a PartitionSummary> {
         let is_waiting = |partition: &&PartitionSummary| {
+            let hosts = partition.replicas.iter().map(|replica| &replica.node);
             partition.find_node_awaiting_skip().is_some()
-                && partition.replicas.iter().any(|replica| self.nodes.contains(&replica.node))
+                && hosts.chain(&partition.former_voters).any(|node| self.nodes.contains(node))
         };
         status.partitions.iter().filter(is_waiting).collect()
     }
@@ -52,7 +53,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (mut status, mut output) =
         (ClusterStatus::fetch(&config, STATUS_TIMEOUT), open_text_output());
     ensure!(status.iterate_answers().next().is_some(), "no node of the cluster answers");
-    if let Some(id) = arguments.nodes.iter().find(|&&id| usize::from(id) >= status.nodes.len()) {
+    // A restored log can name a voter of a larger cluster.
+    let is_unknown = |&id: &&u16| {
+        usize::from(*id) >= status.nodes.len()
+            && !status.partitions.iter().any(|partition| partition.former_voters.contains(id))
+    };
+    if let Some(id) = arguments.nodes.iter().find(is_unknown) {
         bail!(UsageError(format!("the cluster has no node {id}")));
     }
     let partitions = arguments.list_waiting_partitions(&status);

@@ -1,13 +1,14 @@
 //! `lotus backup` and `lotus restore`.
 
 use super::{RETRIES, list_trade_quantities, run_lotus};
-use crate::common::LOTUS;
+use crate::common::{LOTUS, create_command, wait_for_line};
 use crate::venue::*;
 use lotus_admin::{BackupRequest, LocalCluster};
 use lotus_client::{Client, SessionOptions};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 /// Makes one trade, stops node 2, and sequences a command that panics.
 fn start_venue_awaiting_skip() -> Venue {
@@ -41,6 +42,24 @@ fn skips_a_command_without_a_stopped_node_on_the_statement_of_an_operator() {
     venue.wait_until_replicated();
     venue.cluster.stop().unwrap();
     assert!(!venue.run_operator_command("journal verify", 0).contains("awaits its skip record"));
+}
+
+#[test]
+fn fails_to_skip_a_command_if_the_waiting_replicas_stop_meanwhile() {
+    let venue = start_venue_awaiting_skip();
+    let find_node = |status: &lotus_admin::ClusterStatus| {
+        status.partitions.iter().find_map(|partition| partition.find_node_awaiting_skip())
+    };
+    let waiting_node = find_node(&venue.wait_for_status(|it| find_node(it).is_some())).unwrap();
+    // Without a quorum no vote has an effect.
+    venue.cluster.stop_nodes(&[1 - waiting_node]).unwrap();
+    let mut command = create_command("admin skip-without 2 --run-same-release --timeout 3 --dir");
+    let mut child = command.arg(venue.directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+    wait_for_line(&mut child.stdout, "Waiting");
+
+    venue.cluster.stop_nodes(&[waiting_node]).unwrap();
+
+    assert_eq!(child.wait().unwrap().code(), Some(1));
 }
 
 #[test]

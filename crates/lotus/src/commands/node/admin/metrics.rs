@@ -345,6 +345,7 @@ mod tests {
                 mirror_lag_ms: None,
                 stop_cause: None,
                 long_entry: None,
+                former_voters: Vec::new(),
                 wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,
