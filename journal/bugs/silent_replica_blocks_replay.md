@@ -1,6 +1,6 @@
 # After an upgrade, a dead node kept a session from trading
 
-Status: open after a further restart
+Status: fixed
 
 - **Found by:** a review of the journal and the manual, with an independent test.
 - **Symptom:** After the upgrade from 0.3.0, one dead node kept a session from trading for as long as it stayed dead.
@@ -9,5 +9,6 @@ Status: open after a further restart
   A timeout was [the earlier bug](silent_replica_expires_retained_reports.md).
 - **Fix:** That upgrade stops every node, so beside a dead one it needs `lotus admin resume-without`. The replicas record the nodes that it names. While only those have not reported, a session's replay skips what the others lack.
   No boundary is logged, so nothing is deleted, and the reports can be replayed again once the node returns. Subscribers still wait.
-- **What remains:** The record is in memory. A replica that restarts later without the command waits again, and `lotus status` names the node and the command that expires the days. The independent test of replicas confirmed that, and the known-issue script now shows it. The control group could store the record.
+- **After a further restart** the session waited again, because the record was in memory; the independent test of replicas showed that. A replica now stores it as an empty file once a replay depends on it, and removes that when the node returns.
+  Release 0.4.0 ignores the file. A record of the control group was rejected: this file needs neither a leader nor a new kind of record.
 - **Test:** `skips_the_reports_that_only_an_excused_replica_holds_until_it_returns` in `lotus-sim`.

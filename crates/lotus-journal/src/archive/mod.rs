@@ -9,6 +9,7 @@ mod copy;
 mod copy_check;
 mod copy_manifest;
 mod derived;
+mod excused_nodes;
 mod file;
 mod gaps;
 mod loss_records;

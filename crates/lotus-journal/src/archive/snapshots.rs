@@ -83,16 +83,7 @@ impl Archive {
     pub fn replace_snapshot(&self, old_index: Option<u64>, index: u64, bytes: &[u8]) -> Result<()> {
         self.prepare_write()?;
         let old_length = old_index.map_or(Ok(0), |old_index| self.verify_snapshot(old_index))?;
-        let available_length = self.0.directory.read_available_bytes()?.saturating_add(old_length);
-        let length = bytes.len() as u64;
-        if length > available_length {
-            // The attempt would use up the space that is reserved for cancels.
-            let message =
-                format!("a snapshot needs {length} bytes, but {available_length} are available");
-            let cause = io::Error::new(io::ErrorKind::StorageFull, message);
-            return Err(cause)
-                .add_context("write", &self.0.directory.path.join(get_snapshot_name(index)));
-        }
+        self.check_snapshot_space(index, bytes.len() as u64, old_length)?;
         let trailer = self.compute_origin(index)?.encode_trailer();
         let header = encode_summary_header(
             self.get_snapshot_label(index),
@@ -272,6 +263,7 @@ impl Archive {
         let mode = if offset == 0 { OpenMode::Create } else { OpenMode::Write };
         let handle = directory.open_file(RECEIVED_FILE_NAME, mode)?;
         if offset == 0 {
+            self.check_snapshot_space(index, body.length, 0)?;
             handle.write_paced(&encode_summary_header(self.get_snapshot_label(index), body), 0)?;
         }
         for piece in pieces {
@@ -289,6 +281,20 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Fails unless `length` bytes fit after the removal of `removed_length`. The attempt would use up
+    /// the space that is reserved for cancels.
+    fn check_snapshot_space(&self, index: u64, length: u64, removed_length: u64) -> Result<()> {
+        let available_length =
+            self.0.directory.read_available_bytes()?.saturating_add(removed_length);
+        if length <= available_length {
+            return Ok(());
+        }
+        let message =
+            format!("a snapshot needs {length} bytes, but {available_length} are available");
+        Err(io::Error::new(io::ErrorKind::StorageFull, message))
+            .add_context("write", &self.0.directory.path.join(get_snapshot_name(index)))
     }
 
     /// Removes a snapshot, if it exists.

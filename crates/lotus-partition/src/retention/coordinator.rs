@@ -9,7 +9,7 @@ use lotus_journal::DiskLevel;
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
 use lotus_options::RetentionPolicy;
-use lotus_runtime::{Context, Outcome, Process};
+use lotus_runtime::{Context, Job, JobQueue, Outcome, Process, Waker};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
@@ -33,6 +33,8 @@ pub(crate) struct RetentionCoordinator {
     overdue_boundary: u64,
     /// The replicas without which an operator has resumed, and which have been absent since.
     pub excused_nodes: NodeSet,
+    /// Stores `excused_nodes` in the archive.
+    store_job: Option<Job<()>>,
     /// The start of the history that all other replicas hold, while only those are silent. Otherwise 0.
     pub assumed_boundary: u64,
 }
@@ -40,16 +42,38 @@ pub(crate) struct RetentionCoordinator {
 impl RetentionCoordinator {
     pub fn new(partition: Rc<Partition>) -> Self {
         let (reports, error, policy, goal, overdue_boundary) = Default::default();
-        let (excused_nodes, assumed_boundary) = Default::default();
         Self {
+            excused_nodes: NodeSet(partition.group.get_archive().get_excused_nodes()),
+            store_job: None,
+            assumed_boundary: 0,
             partition,
             reports,
             error,
             policy,
             goal,
             overdue_boundary,
-            excused_nodes,
-            assumed_boundary,
+        }
+    }
+
+    /// Forgets the excused nodes that have returned. Stores the others once a replay depends on them.
+    fn update_excused_nodes(&mut self) {
+        let Partition { id, group, peers, system, .. } = &*self.partition;
+        self.excused_nodes =
+            self.excused_nodes.iter().filter(|&node| peers.is_suspected(node)).collect();
+        self.store_job.take_if(|job| job.try_take().is_some());
+        let (id, archive) = (*id, group.get_archive());
+        let stored_nodes = NodeSet(archive.get_excused_nodes());
+        let nodes = match self.assumed_boundary > self.goal.boundary {
+            true => self.excused_nodes,
+            false => self.excused_nodes & stored_nodes,
+        };
+        if nodes != stored_nodes && self.store_job.is_none() {
+            let store_nodes = move || {
+                if let Err(error) = archive.write_excused_nodes(nodes.0) {
+                    tracing::warn!(partition = %id, %error, "cannot store the excused nodes");
+                }
+            };
+            self.store_job = Some(system.spawn_job(JobQueue::Compute, Waker::noop(), store_nodes));
         }
     }
 
@@ -184,8 +208,7 @@ impl Process for RetentionCoordinator {
         context.set_timer(context.get_time() + POLL_INTERVAL);
         let partition = self.partition.clone();
         partition.maintain_recording();
-        let is_absent = |&node: &NodeId| partition.peers.is_suspected(node);
-        self.excused_nodes = self.excused_nodes.iter().filter(is_absent).collect();
+        self.update_excused_nodes();
         let _ = partition.applier.call(|applier, _| applier.handle_tick());
         let generation = partition.access_ledger(|ledger| {
             partition.group.set_retention_boundary(ledger.retention_boundary);

@@ -187,6 +187,12 @@ impl Transfers {
         }
     }
 
+    /// Returns whether the archive has neither the first entry nor a snapshot from which to replay.
+    fn lacks_any_state(&self) -> bool {
+        let first_index = self.backfill.get_coverage().first_index;
+        first_index > 1 && self.backfill.snapshots.last() < Some(&first_index)
+    }
+
     /// Sends the next request, or ends the transfer if it is complete.
     pub fn advance_transfer(&mut self, core: &mut Core) {
         self.store_lost_gaps(core);
@@ -195,6 +201,8 @@ impl Transfers {
         // A transfer normally receives one chunk while it stores another.
         let (max_pending_count, max_disk_level) = match transfer.purpose {
             Purpose::CatchUp(_) => (usize::from(self.may_request_ahead(core)), DiskLevel::Critical),
+            // Only a replica with a state can remove its expired entries, and so free its disk.
+            Purpose::Backfill(_) if self.lacks_any_state() => (1, DiskLevel::Full),
             Purpose::Backfill(_) => (1, DiskLevel::Low),
         };
         if self.pending_updates.len() > max_pending_count

@@ -395,10 +395,17 @@ fn skips_the_reports_that_only_an_excused_replica_holds_until_it_returns() {
 
         let connection = request_replay(simulation);
         check_replay(simulation, connection, false)?;
+        for node in [leader, successor] {
+            run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
+            simulation.run_for(3 * SECOND)?;
+        }
+        let connection = request_replay_in_epoch(simulation, 2);
+        check_replay(simulation, connection, false)?;
 
         simulation.end_fault(&stop);
         simulation.run_for(5 * SECOND)?;
-        let connection = request_replay_in_epoch(simulation, 2);
+        assert!(list_files(simulation, leader, "excused-").is_empty());
+        let connection = request_replay_in_epoch(simulation, 3);
         check_replay(simulation, connection, true)
     });
 }
@@ -550,6 +557,32 @@ fn frees_a_full_disk_that_cannot_store_the_boundary_only_once_that_has_committed
             Ok(())
         });
         assert_eq!(violations, Vec::<String>::new(), "{retained_day_count:?}");
+    }
+}
+
+/// That is the state after a crash during the replacement of the snapshot.
+#[test]
+fn fetches_its_only_snapshot_onto_a_full_disk() {
+    for reserve_divisor in [2, 8] {
+        run_after_first_day(true, |simulation, Roles { third, .. }| {
+            simulation.run_for(SECOND)?;
+            simulation.nodes[third].access_partition(simulation.now, PARTITION, |venue| {
+                let archive = venue.find_partition(PARTITION).unwrap().group.get_archive();
+                assert!(archive.get_coverage().first_index > 1);
+                let free_snapshot = |index| archive.remove_snapshot(index).unwrap();
+                archive.list_snapshots().into_iter().for_each(free_snapshot);
+            });
+            let free_bytes = simulation.plan.store.disk_reserve_size / reserve_divisor;
+            simulation.nodes[third].set_free_bytes(Some(free_bytes));
+
+            run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
+            simulation.run_for(5 * SECOND)?;
+
+            let status = simulation.nodes[third].get_status().unwrap().partitions.remove(0);
+            assert!(status.phase.is_running(), "{status:?}");
+            simulation.nodes[third].set_free_bytes(None);
+            Ok(())
+        });
     }
 }
 
