@@ -7,9 +7,9 @@ use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CreditEvent, CreditLimit, CreditTransfers, FirmId,
-    JournalRecord, LoginRoles, OrderId, PartitionId, Permissions, Price, ProtectionAction,
-    ProtectionEvent, Quantity, RejectReason, Report, ReportKind, RiskGroupId, RiskLimits,
-    RiskScope, RiskState, SessionId, Side, Symbol, TOTAL_CREDIT_SHARE, TradingPhase,
+    JournalRecord, LimitChange, LoginRoles, OrderId, PartitionId, Permissions, Price,
+    ProtectionAction, ProtectionEvent, Quantity, RejectReason, Report, ReportKind, RiskGroupId,
+    RiskLimits, RiskScope, RiskState, SessionId, Side, Symbol, TOTAL_CREDIT_SHARE, TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,8 +44,8 @@ pub(crate) struct RiskModel {
     needs_synchronization: bool,
     /// Whether the last synchronization may still cancel orders.
     is_finishing_synchronization: bool,
-    /// The higher limits that other partitions may still use. `None` stands for the default limit.
-    previous_limits: BTreeMap<Option<RiskScope>, CreditLimit>,
+    /// The limits before the unconfirmed changes. `None` stands for the default limit.
+    previous_limits: BTreeMap<(LimitChange, Option<RiskScope>), CreditLimit>,
     /// Today's trades of the firms that are not tracked, from rules version 5.
     untracked_trades: BTreeMap<RiskScope, u128>,
 }
@@ -224,6 +224,11 @@ impl JournalModel {
     }
 
     fn find_credit_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
+        let unraised = self.risk.previous_limits.get(&(LimitChange::OwnRaise, Some(scope)));
+        [unraised.copied(), self.find_requested_limit(scope)].into_iter().flatten().min()
+    }
+
+    fn find_requested_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
         let operator_limit = match scope.risk_group {
             RiskGroupId::NONE => self.protection.get_limits(scope.firm).max_traded_notional,
             _ => 0,
@@ -236,12 +241,21 @@ impl JournalModel {
         let share =
             if self.risk.needs_synchronization { 0 } else { self.risk.get_share(scope).max(0) };
         let (limit, share) = (self.find_credit_limit(scope)?, share as u128);
-        let find_previous = |scope| self.risk.previous_limits.get(&scope).copied();
-        let own_limit = CreditLimit::from_notional(self.risk.get_limits(scope).max_traded_notional);
+        let find_limit = |key| self.risk.previous_limits.get(&key).copied();
+        let find_previous = |scope| find_limit((LimitChange::Reduction, scope));
+        let previous_own = find_limit((LimitChange::OwnReduction, Some(scope)));
+        let [own_limit, operator_limit] =
+            [self.risk.get_limits(scope), self.protection.get_limits(scope.firm)]
+                .map(|limits| CreditLimit::from_notional(limits.max_traded_notional));
+        let own_limit = previous_own.or(own_limit);
+        let previous_own = previous_own
+            .map(|previous| previous.min(operator_limit.unwrap_or(previous)))
+            .filter(|&it| self.find_requested_limit(scope).is_some_and(|limit| it > limit));
         let previous_default = find_previous(None)
             .filter(|_| scope.risk_group.0 == 0 && self.protection.has_default_limits(scope.firm))
             .map(|previous| previous.min(own_limit.unwrap_or(previous)));
-        let previous_limits = find_previous(Some(scope)).into_iter().chain(previous_default);
+        let previous_limits =
+            find_previous(Some(scope)).into_iter().chain(previous_default).chain(previous_own);
         let grants = previous_limits
             .filter(|&it| it > limit)
             .map(|it| limit.compute_interim_grant(share, it));
@@ -466,7 +480,7 @@ impl JournalModel {
             && scope.iterate_enclosing().any(exceeds_grant);
         let exceeds_limit = |scope| {
             let exposure = self.sum_exposure(scope).iter().sum::<u128>() + added_value;
-            self.find_credit_limit(scope).is_some_and(|limit| exposure > limit.get_value())
+            self.find_requested_limit(scope).is_some_and(|limit| exposure > limit.get_value())
         };
         let credit_reason = lacks_credit.then(|| {
             let is_retryable = self.rules_version >= 5
@@ -494,10 +508,12 @@ impl JournalModel {
                 self.risk.needs_synchronization = !value;
                 self.risk.is_finishing_synchronization = value && self.rules_version >= 5;
             }
-            CreditEvent::PreviousLimit(scope, Some(limit)) => {
-                _ = self.risk.previous_limits.insert(scope, limit)
+            CreditEvent::PreviousLimit(change, scope, Some(limit)) => {
+                _ = self.risk.previous_limits.insert((change, scope), limit)
             }
-            CreditEvent::PreviousLimit(scope, None) => _ = self.risk.previous_limits.remove(&scope),
+            CreditEvent::PreviousLimit(change, scope, None) => {
+                _ = self.risk.previous_limits.remove(&(change, scope))
+            }
             CreditEvent::EarlierTrades(scope, value) => {
                 scope.iterate_enclosing().for_each(|scope| self.risk.add_traded_value(scope, value))
             }

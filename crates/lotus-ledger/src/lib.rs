@@ -75,7 +75,7 @@ use renames::ChainTarget;
 pub use renames::{ChainState, FailedReplace, FailedReplaces};
 pub use risk::{
     CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, LimitCheck,
-    LimitReduction, PermissionTable,
+    LimitCheckKey, LimitReduction, PermissionTable,
 };
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;

@@ -62,6 +62,17 @@ pub struct CreditTransfers {
     pub received_share: u128,
 }
 
+/// A kind of change of a credit limit that every other partition must confirm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LimitChange {
+    /// A first or lower limit, whoever has set it. A peer may still use the previous one.
+    Reduction,
+    /// A firm's lower limit for itself. A peer may use the previous one once the operator's allows that.
+    OwnReduction,
+    /// A member's raise or removal of its own limit. The previous one still applies.
+    OwnRaise,
+}
+
 /// A journaled change of a partition's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CreditEvent {
@@ -71,9 +82,9 @@ pub enum CreditEvent {
     Transferred(RiskScope, PartitionId, CreditTransfers),
     /// Whether the totals include all transfers of earlier generations. Until then no credit is unused.
     Synchronized(bool),
-    /// The higher limit that other partitions may still use for a scope, or else for the firms with
-    /// the default limits. It is `None` once all keep the current one.
-    PreviousLimit(Option<RiskScope>, Option<CreditLimit>),
+    /// The limit before a change, for a scope or else for the firms with the default limits. It is
+    /// `None` once all other partitions have confirmed the current one.
+    PreviousLimit(LimitChange, Option<RiskScope>, Option<CreditLimit>),
     /// The value of the day's trades of a scope's own sessions before rules version 5.
     EarlierTrades(RiskScope, u128),
 }

@@ -39,7 +39,9 @@ pub use admission::{OrderingClass, RateClass};
 pub use amount::Amount;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
-pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};
+pub use credit::{
+    CreditEvent, CreditLimit, CreditTransfers, LimitChange, RiskState, TOTAL_CREDIT_SHARE,
+};
 pub use date::{BusinessDate, DateError};
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoded_label::{

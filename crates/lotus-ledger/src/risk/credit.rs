@@ -43,7 +43,7 @@ pub enum CreditCommand {
         /// The scopes whose share is negative in a peer.
         overdrawn_scopes: Box<[RiskScope]>,
     },
-    /// Every peer keeps a lower limit, except for these scopes.
+    /// Every peer has confirmed a change of a limit, except for these scopes.
     ConfirmLimit(Box<(LimitCheck, Vec<RiskScope>)>),
     /// From rules version 5: an operator has lowered a limit. A repetition has no effect.
     RecordReduction(Box<LimitReduction>),

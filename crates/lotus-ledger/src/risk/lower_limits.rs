@@ -3,11 +3,16 @@
 //! A peer *keeps* a limit if its own is no higher and its share covers its exposure. That lasts until
 //! the next change of the limit. Before that, it may have used all of its share of the previous limit,
 //! so from rules version 5 this partition grants only what that would leave.
+//!
+//! That requires each partition to know the highest limit that a peer may have used. The control group
+//! records the operator's. A member's raise applies only once every peer has logged it
+//! (`journal/bugs/returning_partition_uses_withdrawn_credit.md`).
 
 use super::credit::emit_event;
 use crate::{ApplyError, Books, Ledger, OutputSink, Step};
 use lotus_types::{
-    CreditEvent, CreditLimit, FirmId, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE, charge_reductions,
+    CreditEvent, CreditLimit, FirmId, LimitChange, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE,
+    charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -18,12 +23,24 @@ const MAX_SCANNED_FIRM_COUNT: usize = 256;
 /// The question whether a peer keeps a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LimitCheck {
+    /// What the peer must confirm.
+    pub change: LimitChange,
     /// `None` for the default limit of all firms.
     pub scope: Option<RiskScope>,
     /// The asking partition's limit.
     pub limit: CreditLimit,
     /// Distinguishes the changes of that partition, because an answer does not outlast the next one.
     change_number: u64,
+}
+
+/// A ledger has at most one [`LimitCheck`] for each change and scope.
+pub type LimitCheckKey = (LimitChange, Option<RiskScope>);
+
+impl LimitCheck {
+    /// Returns the key by which [`Ledger::iterate_limit_checks`] is sorted.
+    pub fn get_key(self) -> LimitCheckKey {
+        (self.change, self.scope)
+    }
 }
 
 /// An operator's last reduction of a credit limit. A partition that lags gets only the resulting limit
@@ -45,20 +62,42 @@ pub(super) struct LowerLimits {
     /// The [`LimitReduction::id`] that was last applied for each firm.
     reduction_ids: BTreeMap<Option<FirmId>, u64>,
     change_count: u64,
-    /// By [`LimitCheck::scope`]: the highest limit since every peer has kept one, and the last change.
-    previous_limits: BTreeMap<Option<RiskScope>, (CreditLimit, u64)>,
+    /// The highest limit since every peer has confirmed one, or for a raise the lowest, and the number
+    /// of the last change.
+    previous_limits: BTreeMap<LimitCheckKey, (CreditLimit, u64)>,
 }
 
 impl Ledger {
     /// Returns the limit of a [`LimitCheck::scope`].
     fn get_checked_limit(&self, scope: Option<RiskScope>) -> CreditLimit {
         let limit = match scope {
-            Some(scope) => self.find_credit_limit(scope),
+            Some(scope) => self.find_requested_limit(scope),
             None => {
                 CreditLimit::from_notional(self.protection.risk.default_limits.max_traded_notional)
             }
         };
         limit.unwrap_or(CreditLimit::MAX)
+    }
+
+    /// Returns the limit that the member has set for `scope`.
+    pub(crate) fn get_own_limit(&self, scope: RiskScope) -> CreditLimit {
+        let notional = self.risk_controls.get_controls(scope).limits.max_traded_notional;
+        CreditLimit::from_notional(notional).unwrap_or(CreditLimit::MAX)
+    }
+
+    /// Returns the [`LimitCheck::limit`] for `key`.
+    fn get_current_limit(&self, key: LimitCheckKey) -> CreditLimit {
+        match key {
+            (LimitChange::OwnReduction | LimitChange::OwnRaise, Some(scope)) => {
+                self.get_own_limit(scope)
+            }
+            (_, scope) => self.get_checked_limit(scope),
+        }
+    }
+
+    /// Returns the limit before the unconfirmed change with `key`, if there is one.
+    pub(super) fn find_replaced_limit(&self, key: LimitCheckKey) -> Option<CreditLimit> {
+        self.get_credit().lower_limits.previous_limits.get(&key).map(|&(limit, _)| limit)
     }
 
     fn has_default_limits(&self, scope: RiskScope) -> bool {
@@ -68,16 +107,25 @@ impl Ledger {
 
     /// Returns the highest limit that a peer may still use for `scope`, unless all keep the current one.
     pub fn find_previous_limit(&self, scope: Option<RiskScope>) -> Option<CreditLimit> {
-        let limits = &self.get_credit().lower_limits.previous_limits;
-        let find_limit = |scope| limits.get(&scope).map(|&(limit, _)| limit);
+        if self.get_credit().lower_limits.previous_limits.is_empty() {
+            return None;
+        }
+        let find_limit = |scope| self.find_replaced_limit((LimitChange::Reduction, scope));
         let default_limit = find_limit(None).zip(scope).filter(|it| self.has_default_limits(it.1));
-        find_limit(scope).max(default_limit.map(|(limit, it)| self.apply_own_limit(it, limit)))
+        let own_limit = self.find_replaced_limit((LimitChange::OwnReduction, scope)).zip(scope);
+        let own_limit = own_limit.map(|(limit, it)| {
+            let notional = self.protection.risk.get_limits(it.firm).max_traded_notional;
+            limit.min(CreditLimit::from_notional(notional).unwrap_or(limit))
+        });
+        find_limit(scope)
+            .max(default_limit.map(|(limit, it)| self.apply_own_limit(it, limit)))
+            .max(own_limit.filter(|&limit| limit > self.get_checked_limit(scope)))
     }
 
-    /// Returns the lower of the operator's `limit` and that which the member has set for `scope`.
+    /// Returns the lower of the operator's `limit` and the member's highest that a peer may have for `scope`.
     fn apply_own_limit(&self, scope: RiskScope, limit: CreditLimit) -> CreditLimit {
-        let own_notional = self.risk_controls.get_controls(scope).limits.max_traded_notional;
-        CreditLimit::from_notional(own_notional).map_or(limit, |own| own.min(limit))
+        let previous_limit = self.find_replaced_limit((LimitChange::OwnReduction, Some(scope)));
+        limit.min(previous_limit.unwrap_or_else(|| self.get_own_limit(scope)))
     }
 
     /// Returns the exposure up to which the partition accepts orders under `limit`.
@@ -112,7 +160,11 @@ impl Ledger {
                 (scope, self.get_checked_limit(scope), self.find_previous_limit(scope))
             }));
         charge_reductions(2 * old_limits.len());
+        let old_own_limit = scope.map(|scope| (scope, self.get_own_limit(scope)));
         change(self, step);
+        if let Some((scope, old_limit)) = old_own_limit {
+            self.record_own_change(scope, old_limit, step);
+        }
         for (scope, old_limit, previous_limit) in old_limits {
             let limit = self.get_checked_limit(scope);
             let is_changed =
@@ -122,11 +174,34 @@ impl Ledger {
                 && (self.has_credit_peers() || self.may_lack_trades(highest_limit))
                 && is_changed
             {
-                self.set_previous_limit(scope, highest_limit.filter(|&it| it > limit), step);
+                let key = (LimitChange::Reduction, scope);
+                self.set_previous_limit(key, highest_limit.filter(|&it| it > limit), step);
             }
         }
         self.start_tracking(scope);
         Ok(())
+    }
+
+    /// Starts the checks of the member's limit for `scope`, if that differs from `old_limit`.
+    fn record_own_change(
+        &mut self,
+        scope: RiskScope,
+        old_limit: CreditLimit,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let limit = self.get_own_limit(scope);
+        if limit == old_limit || self.rules_version < 5 || !self.has_credit_peers() {
+            return;
+        }
+        let key = (LimitChange::OwnRaise, Some(scope));
+        let lowest_limit = self.find_replaced_limit(key).unwrap_or(old_limit);
+        self.set_previous_limit(key, Some(lowest_limit).filter(|&it| it < limit), step);
+        // The operator sets no limit for a group, so each of its reductions is a `Reduction`.
+        if scope.risk_group == RiskGroupId::NONE {
+            let key = (LimitChange::OwnReduction, Some(scope));
+            let highest_limit = self.find_replaced_limit(key).unwrap_or(old_limit);
+            self.set_previous_limit(key, Some(highest_limit).filter(|&it| it > limit), step);
+        }
     }
 
     /// Returns whether a limit that follows `previous_limit` may be a first one that still lacks the
@@ -161,14 +236,14 @@ impl Ledger {
             if limit > self.get_checked_limit(scope)
                 && Some(limit) > self.find_previous_limit(scope)
             {
-                self.set_previous_limit(scope, Some(limit), step);
+                self.set_previous_limit((LimitChange::Reduction, scope), Some(limit), step);
             }
         }
     }
 
     pub(super) fn set_previous_limit(
         &mut self,
-        scope: Option<RiskScope>,
+        key @ (change, scope): LimitCheckKey,
         limit: Option<CreditLimit>,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
@@ -176,30 +251,33 @@ impl Ledger {
             &mut self.risk_controls.credit.lower_limits;
         *change_count += 1;
         let old = match limit {
-            Some(limit) => previous_limits.insert(scope, (limit, *change_count)),
-            None => previous_limits.remove(&scope),
+            Some(limit) => previous_limits.insert(key, (limit, *change_count)),
+            None => previous_limits.remove(&key),
         };
         if limit.is_some() || old.is_some() {
-            emit_event(CreditEvent::PreviousLimit(scope, limit), step);
+            emit_event(CreditEvent::PreviousLimit(change, scope, limit), step);
         }
     }
 
     /// Iterates over the limits that some peer is not known to keep.
     pub fn iterate_limit_checks(&self) -> impl Iterator<Item = LimitCheck> {
         let limits = self.get_credit().lower_limits.previous_limits.iter();
-        limits.map(|(&scope, &(_, change_number))| LimitCheck {
+        limits.map(|(&key @ (change, scope), &(_, change_number))| LimitCheck {
+            change,
             scope,
-            limit: self.get_checked_limit(scope),
+            limit: self.get_current_limit(key),
             change_number,
         })
     }
 
     /// Returns the scopes of a peer's `check` that have a deficit or an incomplete exposure, or `None` if this partition has a
-    /// higher limit or does not know its shares or its trades.
+    /// higher limit or does not know its shares or its trades. A raise requires only a limit that is as high.
     pub fn list_deficits(&self, check: LimitCheck) -> Option<Vec<RiskScope>> {
-        let credit = self.get_credit();
-        if credit.needs_synchronization
-            || self.get_checked_limit(check.scope) > check.limit
+        let (credit, limit) = (self.get_credit(), self.get_current_limit(check.get_key()));
+        if check.change == LimitChange::OwnRaise {
+            return (limit >= check.limit).then(Vec::new);
+        } else if credit.needs_synchronization
+            || limit > check.limit
             || self.may_lack_trades(self.find_previous_limit(check.scope))
         {
             return None;
@@ -227,18 +305,23 @@ impl Ledger {
         deficit_scopes: &[RiskScope],
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        let previous = self.get_credit().lower_limits.previous_limits.get(&check.scope);
+        let previous = self.get_credit().lower_limits.previous_limits.get(&check.get_key());
         if previous.is_none_or(|&(_, change_number)| change_number != check.change_number)
-            || self.may_lack_trades(self.find_previous_limit(check.scope))
+            || check.change != LimitChange::OwnRaise
+                && self.may_lack_trades(self.find_previous_limit(check.scope))
         {
             return;
         }
         charge_reductions(2 * deficit_scopes.len());
         for &scope in deficit_scopes.iter().filter(|_| check.scope.is_none()) {
-            self.set_previous_limit(Some(scope), self.find_previous_limit(Some(scope)), step);
+            self.set_previous_limit(
+                (check.change, Some(scope)),
+                self.find_previous_limit(Some(scope)),
+                step,
+            );
         }
         if check.scope.is_none() || deficit_scopes.is_empty() {
-            self.set_previous_limit(check.scope, None, step);
+            self.set_previous_limit(check.get_key(), None, step);
         }
     }
 }

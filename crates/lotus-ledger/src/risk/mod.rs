@@ -12,7 +12,7 @@ mod synchronization;
 mod tracking;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
-pub use lower_limits::{LimitCheck, LimitReduction};
+pub use lower_limits::{LimitCheck, LimitCheckKey, LimitReduction};
 pub use permissions::PermissionTable;
 pub(crate) use revaluation::AuctionRevaluation;
 pub(crate) use synchronization::UncoveredOrders;
@@ -23,8 +23,8 @@ use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestComma
 use exposure::{ValuedOrder, compute_value};
 use lotus_book::{BookRef, OrderPool};
 use lotus_types::{
-    Action, CreditLimit, FirmId, Origin, Permissions, Price, ProtectionEvent, RejectReason,
-    RiskGroupId, RiskLimits, RiskScope, RiskState, SessionId, charge_reductions,
+    Action, CreditLimit, FirmId, LimitChange, Origin, Permissions, Price, ProtectionEvent,
+    RejectReason, RiskGroupId, RiskLimits, RiskScope, RiskState, SessionId, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -116,8 +116,14 @@ impl Ledger {
         members
     }
 
-    /// Returns the credit limit of `scope` itself, apart from that of a group's firm.
+    /// Returns the credit limit that applies to `scope` itself, apart from that of a group's firm.
     pub fn find_credit_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
+        let previous_limit = self.find_replaced_limit((LimitChange::OwnRaise, Some(scope)));
+        self.find_requested_limit(scope).into_iter().chain(previous_limit).min()
+    }
+
+    /// Returns the result of [`find_credit_limit`](Self::find_credit_limit) once every raise is confirmed.
+    fn find_requested_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
         let mut limits = self.risk_controls.get_controls(scope).limits;
         if scope.risk_group == RiskGroupId::NONE {
             limits = limits.combine_with(self.protection.risk.get_limits(scope.firm));
@@ -279,8 +285,8 @@ impl Ledger {
             let exposure = account.map_or(0, CreditAccount::get_exposure) + order.added_value;
             if exposure > self.get_grant(scope, limit) {
                 // Trades only grow during a day, so no transfer can cover this order.
-                if exposure + account.map_or(0, CreditAccount::sum_peer_trades) > limit.get_value()
-                {
+                let min_value = exposure + account.map_or(0, CreditAccount::sum_peer_trades);
+                if self.find_requested_limit(scope).is_some_and(|it| min_value > it.get_value()) {
                     return Err(Violation::Rejected(RejectReason::TradedNotionalLimit));
                 }
                 result = Err(Violation::Shortage(*order));

@@ -7,7 +7,9 @@
 use super::credit::emit_event;
 use super::exposure::OrderKey;
 use crate::{ApplyError, Books, Continuation, Ledger, OutputSink, Step};
-use lotus_types::{BookControl, CreditEvent, CreditLimit, RiskScope, charge_reductions};
+use lotus_types::{
+    BookControl, CreditEvent, CreditLimit, LimitChange, RiskScope, charge_reductions,
+};
 use std::collections::BTreeSet;
 
 /// The rest of a synchronization.
@@ -72,7 +74,11 @@ impl Ledger {
         );
         // The positive shares exceed the whole until that partition has collected the difference.
         for &scope in &overdrawn_scopes {
-            self.set_previous_limit(Some(scope), Some(CreditLimit::MAX), step);
+            self.set_previous_limit(
+                (LimitChange::Reduction, Some(scope)),
+                Some(CreditLimit::MAX),
+                step,
+            );
         }
         let mut reduced_scopes = std::mem::take(&mut self.risk_controls.credit.reduced_scopes);
         reduced_scopes.retain(|&scope| self.has_deficit(scope));

@@ -228,6 +228,7 @@ fn reports_an_open_value_of_more_than_64_bits() {
         let action = ProtectionAction::SetLimit { risk_group, kind, value };
         send_action(&mut replay, 10, Action::Protection(action));
     }
+    confirm_limits(&mut replay);
     let (price, quantity) = (200_000, 4_000_000_000);
 
     for order_id in 1..=3 {

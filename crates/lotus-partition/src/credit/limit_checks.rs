@@ -1,10 +1,10 @@
-//! Asks every peer whether it keeps a first or lower limit, and logs that once all do.
+//! Asks every peer whether it confirms a change of a limit, and logs that once all have.
 
 use super::{PAGE_LENGTH, SCAN_INTERVAL, Turn};
 use lotus_frames::CreditBody;
 use lotus_ledger::{CreditCommand, LimitCheck};
 use lotus_runtime::Time;
-use lotus_types::{PartitionId, RiskScope, charge_reductions};
+use lotus_types::{LimitChange, PartitionId, RiskScope, charge_reductions};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -36,12 +36,14 @@ impl Turn<'_> {
         }
         let max_message_count = self.state.sent_message_count.get() + PAGE_LENGTH as u64;
         let mut old_states = std::mem::take(&mut self.state.limit_checks);
-        let (ledger, cursor) = (self.ledger, self.state.check_cursor.take().flatten());
-        let later_checks = ledger.iterate_limit_checks().skip_while(|it| it.scope < cursor);
-        let earlier_checks = ledger.iterate_limit_checks().take_while(|it| it.scope < cursor);
+        let (ledger, cursor) = (self.ledger, self.state.check_cursor.take());
+        let later_checks =
+            ledger.iterate_limit_checks().skip_while(|it| Some(it.get_key()) < cursor);
+        let earlier_checks =
+            ledger.iterate_limit_checks().take_while(|it| Some(it.get_key()) < cursor);
         for check in later_checks.chain(earlier_checks) {
             charge_reductions(2);
-            let old_state = old_states.remove(&check.scope).filter(|it| it.check == check);
+            let old_state = old_states.remove(&check.get_key()).filter(|it| it.check == check);
             let mut state = old_state.unwrap_or_else(|| CheckState {
                 check,
                 awaited_peers: self.iterate_peers().collect(),
@@ -51,7 +53,7 @@ impl Turn<'_> {
             });
             if self.state.sent_message_count.get() >= max_message_count {
                 self.state.next_check_time = self.now + SCAN_INTERVAL;
-                self.state.check_cursor.get_or_insert(check.scope);
+                self.state.check_cursor.get_or_insert(check.get_key());
             } else if self.now >= state.last_attempt_time + state.interval {
                 state.last_attempt_time = self.now;
                 state.interval = FIRST_CHECK_INTERVAL.max(2 * state.interval);
@@ -61,14 +63,15 @@ impl Turn<'_> {
                 self.commands
                     .extend(state.awaited_peers.is_empty().then(|| state.create_command()));
             }
-            self.state.limit_checks.insert(check.scope, state);
+            self.state.limit_checks.insert(check.get_key(), state);
         }
     }
 
     /// Restarts the intervals of the checks that can have caused a refusal in `scope`.
     pub(super) fn repeat_limit_checks(&mut self, scope: RiskScope) {
-        for scope in [None, Some(scope)] {
-            if let Some(state) = self.state.limit_checks.get_mut(&scope) {
+        let changes = [LimitChange::Reduction, LimitChange::OwnReduction, LimitChange::OwnRaise];
+        for key in changes.into_iter().flat_map(|it| [(it, None), (it, Some(scope))]) {
+            if let Some(state) = self.state.limit_checks.get_mut(&key) {
                 state.interval = state.interval.min(FIRST_CHECK_INTERVAL);
             }
         }
@@ -82,7 +85,7 @@ impl Turn<'_> {
         self.send_message(peer, &deficit_scopes, CreditBody::LimitConfirmation(check));
         // The peer has just shown that it has the limit. It answers with a confirmation, or else not
         // at all, so this exchange ends.
-        if let Some(state) = self.state.limit_checks.get(&check.scope)
+        if let Some(state) = self.state.limit_checks.get(&check.get_key())
             && state.check.limit == check.limit
             && state.awaited_peers.contains(&peer)
         {
@@ -96,7 +99,7 @@ impl Turn<'_> {
         check: LimitCheck,
         deficit_scopes: &[RiskScope],
     ) {
-        if let Some(state) = self.state.limit_checks.get_mut(&check.scope)
+        if let Some(state) = self.state.limit_checks.get_mut(&check.get_key())
             && state.check == check
             && state.awaited_peers.remove(&peer)
         {

@@ -13,7 +13,7 @@ use crate::Partition;
 use limit_checks::CheckState;
 use lotus_frames::{CreditBody, CreditMessage, FrameHeader, send_frame};
 use lotus_ledger::encoding::Item;
-use lotus_ledger::{Command, CreditCommand, CreditUpdate, Ledger};
+use lotus_ledger::{Command, CreditCommand, CreditUpdate, Ledger, LimitCheckKey};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_transport::GroupId;
 use lotus_types::{PartitionId, RiskScope, TOTAL_CREDIT_SHARE, charge_reductions};
@@ -71,10 +71,10 @@ struct TermState {
     pending_gifts: BTreeMap<(RiskScope, PartitionId), (u128, Time)>,
     synchronization: Option<Synchronization>,
     upgrade_search: UpgradeSearch,
-    limit_checks: BTreeMap<Option<RiskScope>, CheckState>,
+    limit_checks: BTreeMap<LimitCheckKey, CheckState>,
     next_check_time: Time,
     /// The key of the first check that the last pass has skipped for lack of message budget.
-    check_cursor: Option<Option<RiskScope>>,
+    check_cursor: Option<LimitCheckKey>,
     scan_cursor: Option<RiskScope>,
     next_scan_time: Time,
     sent_message_count: Cell<u64>,

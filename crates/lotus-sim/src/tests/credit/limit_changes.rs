@@ -106,16 +106,15 @@ fn counts_the_earlier_trades_of_the_day_against_a_first_limit() {
 #[test]
 fn collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise() {
     run_case(|simulation| {
-        set_limit(simulation, &[0, 1, 2], 10)?;
+        set_operator_limit(simulation, 10)?;
         wait_for_limits(simulation)?;
         let kill = create_kill(&[6, 7, 8]);
         simulation.start_fault(&kill);
-        set_limit(simulation, &[0], LIMIT as u64)?;
-        assert!(try_bid(simulation, (0, 9), 1)?.is_some());
-        set_limit(simulation, &[0], 10)?;
         simulation.run_for(crate::random::SECOND)?;
+        set_operator_limit(simulation, LIMIT as u64)?;
+        assert!(try_bid(simulation, (0, 9), 1)?.is_some());
+        set_operator_limit(simulation, 10)?;
 
-        // The limit of partition 2 has never changed, so it sends no check.
         simulation.end_fault(&kill);
         simulation.wait_until_healthy()?;
         simulation.run_for(crate::random::SECOND)?;
@@ -134,9 +133,14 @@ fn set_operator_limit(simulation: &mut Simulation, value: u64) -> Verdict {
     simulation.run_for(crate::random::SECOND)
 }
 
-/// The limit is 10. While partition 2 is down, it is raised, used for 9 in partition 0, and set to each
-/// of `lower_limits`. The member then sends bids to partition 2 while that returns.
-fn miss_temporary_raise(set_limit: fn(&mut Simulation, u64) -> Verdict, lower_limits: &[u64]) {
+/// The limit is 10. While partition 2 is down, it is raised, a bid of 10 goes to partition 0, and it is
+/// set to each of `lower_limits`. The member then sends bids of 3 to partition 2 while that returns.
+/// Exactly one of the two must be accepted: the first if `is_raise_usable`.
+fn miss_temporary_raise(
+    set_limit: fn(&mut Simulation, u64) -> Verdict,
+    lower_limits: &[u64],
+    is_raise_usable: bool,
+) {
     let run_script = |simulation: &mut Simulation, delay_ms: u64| {
         set_limit(simulation, 10)?;
         wait_for_limits(simulation)?;
@@ -144,7 +148,7 @@ fn miss_temporary_raise(set_limit: fn(&mut Simulation, u64) -> Verdict, lower_li
         simulation.start_fault(&kill);
         simulation.run_for(crate::random::SECOND)?;
         set_limit(simulation, LIMIT as u64)?;
-        assert!(try_bid(simulation, (0, 10), 1)?.is_some());
+        let is_used = try_bid(simulation, (0, 10), 1)?.is_some();
         lower_limits.iter().try_for_each(|&value| set_limit(simulation, value))?;
         simulation.run_for(delay_ms * MILLISECOND)?;
         simulation.end_fault(&kill);
@@ -157,7 +161,9 @@ fn miss_temporary_raise(set_limit: fn(&mut Simulation, u64) -> Verdict, lower_li
             simulation.run_for(2 * MILLISECOND)?;
         }
 
-        assert!(!is_accepted(simulation, bid), "the returning partition uses withdrawn credit");
+        let actual = [is_used, is_accepted(simulation, bid)];
+        assert_ne!(actual, [true; 2], "the returning partition uses withdrawn credit");
+        assert_eq!(actual, [is_raise_usable, !is_raise_usable]);
         simulation.wait_until_healthy()?;
         set_limit(simulation, 13)?;
         assert!(try_bid(simulation, (2, 3), 50)?.is_some());
@@ -172,20 +178,52 @@ fn miss_temporary_raise(set_limit: fn(&mut Simulation, u64) -> Verdict, lower_li
 #[test]
 fn withholds_credit_in_a_partition_that_has_missed_an_operators_temporary_raise() {
     for lower_limits in [&[10][..], &[12], &[11, 10]] {
-        miss_temporary_raise(set_operator_limit, lower_limits);
+        miss_temporary_raise(set_operator_limit, lower_limits, true);
     }
 }
 
 #[test]
-#[should_panic(expected = "the returning partition uses withdrawn credit")]
-fn known_issue_returning_partition_uses_withdrawn_credit() {
+fn withholds_a_members_raise_while_a_partition_lacks_it() {
     let set_own_limit = |simulation: &mut Simulation, value| {
         let is_up = |&id: &u16| simulation.find_leader(PartitionId(id)).is_some();
         let partition_ids = Vec::from_iter((0..3).filter(is_up));
         set_limit(simulation, &partition_ids, value)?;
         simulation.run_for(crate::random::SECOND)
     };
-    miss_temporary_raise(set_own_limit, &[10]);
+    miss_temporary_raise(set_own_limit, &[10], false);
+}
+
+#[test]
+fn grants_a_members_raise_once_every_partition_has_it() {
+    for value in [LIMIT as u64, 0] {
+        run_case(|simulation| {
+            set_limit(simulation, &[0, 1, 2], 10)?;
+            wait_for_limits(simulation)?;
+
+            set_limit(simulation, &[0, 1], value)?;
+            assert!(try_bid(simulation, (0, 11), 20)?.is_none());
+            assert!(try_bid(simulation, (0, 10), 3)?.is_some());
+            set_limit(simulation, &[2], value)?;
+
+            assert!(try_bid(simulation, (1, 21), 10)?.is_some());
+            let reports = list_reports(simulation);
+            assert!(!reports.iter().any(|kind| matches!(kind, ReportKind::Rejected { .. })));
+            super::allocation::check_quiescence(simulation)
+        });
+    }
+}
+
+#[test]
+fn keeps_a_members_lower_limit_that_a_peer_lacks_when_the_operator_raises_its_own() {
+    run_case(|simulation| {
+        set_operator_limit(simulation, 10)?;
+        set_limit(simulation, &[1, 2], 10)?;
+        set_operator_limit(simulation, LIMIT as u64)?;
+        assert!(try_bid(simulation, (0, 10), 1)?.is_some());
+
+        assert!(try_bid(simulation, (2, 1), 5)?.is_none());
+        Ok(())
+    });
 }
 
 #[test]
