@@ -292,6 +292,7 @@ impl JournalModel {
                     self.risk.scopes.entry(scope).or_default().limits.set_limit(kind, value);
                     self.track_limited_firms();
                 }
+                self.track_reported_firm(firm);
                 let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
                 self.output.add_report(timestamp, symbol, session, kind);
             }

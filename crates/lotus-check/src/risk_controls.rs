@@ -192,6 +192,13 @@ fn find_last_offer(
 }
 
 impl JournalModel {
+    /// Must precede each `RiskState` of `firm`.
+    pub(crate) fn track_reported_firm(&mut self, firm: FirmId) {
+        if self.rules_version >= 5 && self.risk.tracked_firms.insert(firm) {
+            self.track_limited_firms();
+        }
+    }
+
     /// Must follow each change of a limit or of the rules version.
     pub(crate) fn track_limited_firms(&mut self) {
         if self.rules_version >= 4 {

@@ -105,9 +105,9 @@ pub struct RiskState {
     pub is_engaged_by_group: bool,
     /// The lowest of the operator's, the firm's and the group's limits.
     pub limits: RiskLimits,
-    /// The value of today's trades in this partition, once the firm has had a credit limit.
+    /// The value of today's trades in this partition. Before rules version 5, it is 0 until the firm has a credit limit.
     pub traded_value: Amount,
-    /// The value of the live orders in this partition, once the firm has had a credit limit.
+    /// The value of the live orders in this partition, with the same exception.
     pub open_value: Amount,
     /// This partition's part of the scope's own `max_traded_notional`, or 0 without one.
     pub granted_value: Amount<9>,

@@ -444,6 +444,7 @@ impl Ledger {
                             .update_controls(scope, |it| it.limits.set_limit(kind, value))
                     })?;
                 }
+                self.track_reported_firm(firm);
                 if !self.try_answer_after_scan(firm, requester, protection) {
                     self.report_risk_state(&applied, scope, step);
                 }

@@ -155,7 +155,7 @@ impl CreditTable {
         self.initial_share.is_some()
     }
 
-    /// Returns whether a firm has had a credit limit, or a peer has sent totals.
+    /// Returns whether a firm is tracked, or a peer has sent totals.
     pub fn is_in_use(&self) -> bool {
         self.has_tracked_firms() || !self.accounts.is_empty()
     }

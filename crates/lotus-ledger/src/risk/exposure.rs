@@ -1,7 +1,7 @@
 //! The exposure of firms and risk groups: today's trades plus the value of their live orders.
 //!
-//! A firm is tracked from its first credit limit on, for good, so that removing and restoring a limit
-//! neither forgets trades nor repeats the scan of the books. From rules version 5, the trades of the
+//! A firm is tracked from its first credit limit or `RiskState` on, for good, so that removing and restoring a
+//! limit neither forgets trades nor repeats the scan of the books. From rules version 5, the trades of the
 //! other firms are summed too, for a first limit later in the day.
 
 use super::credit::emit_event;

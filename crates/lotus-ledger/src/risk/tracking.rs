@@ -1,4 +1,4 @@
-//! Starts to track a firm's exposure, at its first credit limit.
+//! Starts to track a firm's exposure, at its first credit limit or, from rules version 5, `RiskState`.
 //!
 //! One [job](crate::protection::Job) for each firm finds its live orders. Until that is complete they
 //! cannot trade and the firm enters none, so the result is that of a scan in one command.
@@ -29,7 +29,7 @@ pub(crate) struct ExposureScan {
     session_index: usize,
     /// The next order of that session.
     cursor: Option<OwnerCursor>,
-    /// The member's request that has set the limit. Its outcome has the exposure.
+    /// The member's request that has started it. Its outcome has the exposure.
     request: Option<ProtectionAction>,
 }
 
@@ -51,9 +51,20 @@ impl Ledger {
             (self.find_credit_limit(scope).is_some() && !credit.is_tracked(scope.firm))
                 .then_some(scope.firm)
         }));
-        if new_firms.is_empty() && !tracks_all_firms {
-            return;
+        if !new_firms.is_empty() || tracks_all_firms {
+            self.track_firms(new_firms, tracks_all_firms);
         }
+    }
+
+    /// Starts to track `firm`, so that a `RiskState` has its exposure.
+    pub(crate) fn track_reported_firm(&mut self, firm: FirmId) {
+        if self.rules_version >= 5 && !self.get_credit().is_tracked(firm) {
+            self.track_firms([firm].into(), false);
+        }
+    }
+
+    fn track_firms(&mut self, new_firms: BTreeSet<FirmId>, tracks_all_firms: bool) {
+        let credit = &self.risk_controls.credit;
         let all_firms = self.sessions.firms.0.keys().take_while(|_| tracks_all_firms);
         let firms = all_firms.chain(new_firms.iter().take_while(|_| !tracks_all_firms));
         let (mut jobs, mut order_count) = (Vec::new(), 0);

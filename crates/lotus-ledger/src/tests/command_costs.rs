@@ -169,6 +169,11 @@ fn list_bounded_cases() -> Vec<Case> {
             1,
             [create_protection(21, ProtectionAction::SetLimit { risk_group, kind, value: 1 })],
         ),
+        create_case(
+            "first risk status",
+            1,
+            [create_protection(21, ProtectionAction::RiskStatus { risk_group })],
+        ),
         create_case("operator's cancel of all", COUNT, [create_operator_cancel(None, None)]),
         with_setup(
             vec![

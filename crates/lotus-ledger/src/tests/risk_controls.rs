@@ -391,20 +391,31 @@ fn confirms_no_first_limit_before_the_trades_that_precede_an_upgrade_are_counted
 }
 
 #[test]
-#[should_panic(expected = "the exposure of a firm without a credit limit is 0")]
-fn known_issue_risk_state_omits_exposure() {
-    let mut replay = create_market();
-    apply_commands(&mut replay, [Command::SetRules(RULES_VERSION)]);
-    send_action(&mut replay, 10, create_order(1, Side::Buy, 1, 30));
+fn reports_the_exposure_of_a_firm_without_a_credit_limit_from_rules_version_5() {
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxOpenOrders);
+    let requests = [
+        ProtectionAction::RiskStatus { risk_group },
+        ProtectionAction::SetLimit { risk_group, kind, value: 9 },
+    ];
+    for (version, expected) in [(4, [[0, 0]; 2]), (5, [[10, 20], [15, 15]])] {
+        for request in requests {
+            let mut replay = create_market();
+            apply_commands(&mut replay, [Command::SetRules(version)]);
+            send_action(&mut replay, 11, create_order(1, Side::Buy, 1, 30));
 
-    let request =
-        Action::Protection(ProtectionAction::RiskStatus { risk_group: RiskGroupId::NONE });
-    let Some(ReportKind::RiskState { state, .. }) = send_action(&mut replay, 10, request) else {
-        panic!("the request has no RiskState")
-    };
+            let actual = [10, 5].map(|quantity| {
+                send_action(&mut replay, 20, create_order(quantity, Side::Sell, 1, quantity));
+                let outcome = send_action(&mut replay, 10, Action::Protection(request));
+                let Some(ReportKind::RiskState { state, .. }) = outcome else {
+                    panic!("{outcome:?}")
+                };
+                [state.traded_value, state.open_value]
+                    .map(|it| it.get_units() as u64 / Price::SCALE)
+            });
 
-    let actual = state.open_value.format_decimal();
-    assert_eq!(actual, "30.00", "the exposure of a firm without a credit limit is 0");
+            assert_eq!(actual, expected, "{request:?} under rules version {version}");
+        }
+    }
 }
 
 #[test]
