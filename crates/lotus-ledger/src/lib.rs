@@ -64,6 +64,7 @@ pub use format1::Format1Attach;
 pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStream};
 pub use group_counts::{GroupCounts, GroupNumbering};
 pub use itch::{ItchChannel, ItchFollower, ItchSessions};
+pub use legacy::purchase_guard::{BatchNumbers, PurchaseCheck, PurchaseGuard};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport, SpareLabels};
 pub use phase_counts::PhaseCounts;

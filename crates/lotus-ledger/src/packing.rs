@@ -181,6 +181,13 @@ impl<'a> RequestRecord<'a> {
         set_leader_fields(&mut entry[start..], instrument, gateway_epoch);
     }
 
+    /// Decodes an [ordinary action](Self::has_ordinary_action).
+    #[inline]
+    pub fn decode_action(mut self) -> Action {
+        let fields = RequestCommand::take_fixed_fields(&mut self.0);
+        fields.expect("take_from has checked the record").0.action
+    }
+
     /// Decodes every field.
     pub fn decode(mut self) -> RequestCommand {
         RequestCommand::take_record(&mut self.0).expect("take_from has checked the record")

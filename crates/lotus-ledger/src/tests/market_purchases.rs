@@ -2,6 +2,7 @@
 
 use super::venue::*;
 use super::*;
+use crate::{BatchNumbers, PurchaseCheck, PurchaseGuard};
 use SelfTradePrevention::{CancelBoth, CancelResting};
 use TimeInForce::{Day, FillOrKill, ImmediateOrCancel};
 
@@ -91,6 +92,142 @@ fn known_issue_market_purchase_diverges_before_finalization() {
     let mut replay = create_cached_depth(4, TradingRules::default(), 30_000);
 
     send_action(&mut replay, 10, create_purchase(100, ImmediateOrCancel, CancelResting, 0));
+}
+
+/// A leader before rules version 5, whose entries have one command each.
+struct GuardedLog {
+    replay: Replay,
+    guard: PurchaseGuard,
+    applied_count: u64,
+    pending_commands: std::collections::VecDeque<Command>,
+}
+
+impl GuardedLog {
+    fn new(replay: Replay) -> Self {
+        let (guard, pending_commands) = Default::default();
+        Self { replay, guard, applied_count: 0, pending_commands }
+    }
+
+    fn get_batch_numbers(&self) -> BatchNumbers {
+        let current = self.applied_count + self.pending_commands.len() as u64 + 1;
+        BatchNumbers { applied: self.applied_count, current }
+    }
+
+    fn append_command(&mut self, command: Command) {
+        let (batches, ledger) = (self.get_batch_numbers(), &self.replay.ledger);
+        let get_firm = |request: &RequestCommand| ledger.sessions.get_firm(request.session);
+        match &command {
+            Command::Request(it) => {
+                self.guard.record_request((0, get_firm(it)), &it.action, batches)
+            }
+            Command::MassQuote(it) => {
+                self.guard.record_quotes((it, get_firm(&it.request)), ledger, batches)
+            }
+            _ => self.guard.record_command(&command, batches),
+        }
+        self.pending_commands.push_back(command);
+    }
+
+    /// Returns a purchase of firm 1, and its check.
+    fn create_purchase(&self, quantity: u64) -> (Command, PurchaseCheck) {
+        let action = create_purchase(quantity, ImmediateOrCancel, CancelResting, 0);
+        let Command::Request(request) = create_request(10, 0, action) else { unreachable!() };
+        let state = (&self.replay.ledger, self.replay.books.get_book(0));
+        let check = self.guard.create_check((&request, FirmId(1)), state, self.get_batch_numbers());
+        (Command::Request(request), check)
+    }
+
+    fn admits_purchase(&self, check: &PurchaseCheck) -> bool {
+        self.guard.is_deterministic(check, (0, FirmId(1)))
+    }
+
+    /// Panics if a replica without caches has another output.
+    fn apply_next_command(&mut self) {
+        if let Some(command) = self.pending_commands.pop_front() {
+            apply_in_slices(&mut self.replay, &[command]);
+            self.applied_count += 1;
+        }
+    }
+}
+
+#[test]
+fn admits_a_purchase_before_rules_version_5_unless_every_condition_of_a_divergence_holds() {
+    let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Sell };
+    for (credit_limit, quantity, has_own_offer, expected) in [
+        (30_000, 100, true, false),
+        (0, 100, true, true),
+        (30_000, 96, true, true),
+        (30_000, 100, false, true),
+    ] {
+        let mut log =
+            GuardedLog::new(create_cached_depth(4, TradingRules::default(), credit_limit));
+        if !has_own_offer {
+            send_action(&mut log.replay, 10, cancel);
+        }
+        log.append_command(create_request(20, 0, create_offer(9, 104, 1)));
+
+        let actual = log.admits_purchase(&log.create_purchase(quantity).1);
+
+        assert_eq!(actual, expected, "{:?}", (credit_limit, quantity, has_own_offer));
+    }
+}
+
+#[test]
+fn admits_no_purchase_that_depends_on_a_cache_behind_random_pending_commands() {
+    use rand::{Rng, SeedableRng};
+    let mut purchase_counts = [0; 2];
+    for seed in 0..1500 {
+        let random = &mut rand_pcg::Pcg64::seed_from_u64(seed);
+        let rules = TradingRules { price_band_bps: 300, ..TradingRules::default() };
+        let max_traded_notional = [0, 30_000][random.random_range(0..2)];
+        let mut log = GuardedLog::new(create_cached_depth(4, rules, max_traded_notional));
+        let mut queued_purchase = None;
+        for order_id in 10..50 {
+            let session = [10, 20][random.random_range(0..2)];
+            let (price, quantity) = (random.random_range(99..105), random.random_range(1..100));
+            let buy = |time_in_force, options| {
+                let terms = (Side::Buy, price * Price::SCALE, quantity);
+                create_request(session, 0, create_new(order_id, terms, time_in_force, options))
+            };
+            let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxTradedNotional);
+            let command = match random.random_range(0..64) {
+                0..8 => create_request(session, 0, create_offer(order_id, price, quantity)),
+                8..12 => {
+                    create_mass_quote(session, 0..1, [(0, 0), (price * Price::SCALE, quantity)])
+                }
+                12..15 => create_mass_cancel(session, CancelScope::Session, None, None),
+                15 => buy(ImmediateOrCancel, OrderOptions::NONE),
+                16..22 => {
+                    let self_trade_prevention = Some(CancelResting);
+                    buy(FillOrKill, OrderOptions { self_trade_prevention, ..OrderOptions::NONE })
+                }
+                22 => create_phase_command(TradingPhase::ClosingAuction),
+                23 => {
+                    let value = 300 * quantity;
+                    create_protection(10, ProtectionAction::SetLimit { risk_group, kind, value })
+                }
+                24..44 => {
+                    let next_purchase = log.create_purchase(random.random_range(90..105));
+                    let Some((command, check)) = queued_purchase.replace(next_purchase) else {
+                        continue;
+                    };
+                    let is_admitted = log.admits_purchase(&check);
+                    purchase_counts[usize::from(is_admitted)] += 1;
+                    if !is_admitted {
+                        continue;
+                    }
+                    command
+                }
+                _ => {
+                    (0..random.random_range(1..6)).for_each(|_| log.apply_next_command());
+                    continue;
+                }
+            };
+            log.append_command(command);
+        }
+        (0..log.pending_commands.len()).for_each(|_| log.apply_next_command());
+    }
+    assert!(purchase_counts.iter().all(|&count| count > 1000), "{purchase_counts:?}");
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! The bookkeeping behind a leader's admission decisions. It sends nothing and reads no clock.
 
 use foldhash::fast::FixedState;
-use lotus_ledger::{InstrumentIndex, Ledger, RequestCommand, get_wildcard_symbol};
+use lotus_ledger::{
+    BatchNumbers, InstrumentIndex, Ledger, PurchaseCheck, RequestCommand, get_wildcard_symbol,
+};
 use lotus_runtime::{Histogram, Time};
 use lotus_types::{
     Action, CancelScope, FirmId, GatewayId, OrderId, ProtectionAction, RequestId, RiskGroupId,
@@ -30,6 +32,8 @@ pub(crate) struct Submission {
     pub enqueue_time: Time,
     /// What the request may cancel or stop, which the sequencer determines.
     pub live_target: Option<Target>,
+    /// For a market purchase before rules version 5.
+    pub purchase_check: Option<Box<PurchaseCheck>>,
 }
 
 /// What a request of [`RateClass::NoOpAllowance`](lotus_types::RateClass) names.
@@ -314,6 +318,8 @@ struct Proposal {
 #[derive(Default)]
 pub(super) struct CommitWindow {
     proposals: VecDeque<Proposal>,
+    /// Includes the applied ones.
+    proposal_count: u64,
     command_count: u32,
     typical_latency: Duration,
     last_commit_time: Time,
@@ -323,7 +329,13 @@ impl CommitWindow {
     pub fn handle_proposal(&mut self, index: u64, time: Time, command_count: u32) {
         self.typical_latency = self.get_typical_latency(time);
         self.proposals.push_back(Proposal { index, time, command_count });
+        self.proposal_count += 1;
         self.command_count += command_count;
+    }
+
+    pub fn get_batch_numbers(&self) -> BatchNumbers {
+        let applied = self.proposal_count - self.proposals.len() as u64;
+        BatchNumbers { applied, current: self.proposal_count + 1 }
     }
 
     /// Samples are capped at `max_latency`, so the estimate never refuses every order and recovers
@@ -385,6 +397,7 @@ mod tests {
             deadline: Time::MAX,
             enqueue_time: Time::ZERO,
             live_target: None,
+            purchase_check: None,
         }
     }
 

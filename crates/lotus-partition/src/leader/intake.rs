@@ -11,7 +11,7 @@ use lotus_frames::{DeclineReason, Downstream, RequestEnvelope, Upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{
-    Attach, AttachBatch, AttachError, Command, Ledger, QuoteCommand, RequestCommand,
+    Attach, AttachBatch, AttachError, Command, Ledger, PurchaseGuard, QuoteCommand, RequestCommand,
     create_wildcard_index,
 };
 use lotus_runtime::Time;
@@ -104,6 +104,7 @@ impl Intake<'_> {
                 && let Some(instrument) = ledger.find_instrument(envelope.symbol)
                 && !ledger.is_delisted(instrument)
                 && let Ok(instrument) = u16::try_from(instrument)
+                && sequencer.try_guard_record(record, instrument, envelope.firm)
             {
                 sequencer.append_record(record, instrument, gateway_epoch);
                 free_count -= 1;
@@ -236,7 +237,7 @@ impl Intake<'_> {
         let deadline = partition.peers.convert_time(gateway.get_node(), Time(deadline));
         let now = partition.system.get_time();
         self.leader.call_sequencer(|sequencer| {
-            sequencer.sequence_mass_quote(command, (firm, origin), deadline, now)
+            sequencer.sequence_mass_quote(command, (firm, origin), deadline, (ledger, now))
         });
     }
 
@@ -289,6 +290,7 @@ impl Intake<'_> {
             deadline: self.leader.partition.peers.convert_time(origin.0.get_node(), Time(deadline)),
             enqueue_time: now,
             live_target: None,
+            purchase_check: None,
         };
         let Some(instrument) = instrument else {
             return sequencer.sequence_unlisted(submission, symbol, now);
@@ -305,6 +307,15 @@ impl Intake<'_> {
             }
             let command = &mut submission.command;
             (command.previous_order_ids, command.chain_state) = Default::default();
+        }
+        if ledger.get_rules_version() < 5 && PurchaseGuard::needs_check(&action) {
+            let check = self.leader.partition.owners.read_book(pool, instrument, |book| {
+                sequencer.create_purchase_check(&submission, (ledger, book))
+            });
+            submission.purchase_check = check.flatten();
+            if submission.purchase_check.is_none() {
+                return decline_request(DeclineReason::Refused(RefuseReason::Unavailable));
+            }
         }
         sequencer.admit_request(submission, now, |command| {
             find_live_target(command, firm, ledger, is_live)

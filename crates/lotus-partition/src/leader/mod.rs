@@ -46,7 +46,10 @@ impl Leader {
             cancel_pacer: Default::default(),
             partition,
         };
-        leader.call_sequencer(|sequencer| sequencer.set_term(Some(term)));
+        leader.call_sequencer(|sequencer| {
+            sequencer.set_term(Some(term));
+            sequencer.purchase_guard = (ledger.get_rules_version() < 5).then(Box::default);
+        });
         leader.propose_rules(ledger);
         leader
     }
@@ -56,6 +59,9 @@ impl Leader {
         let version = self.partition.peers.get_cluster_version().min(RULES_VERSION);
         if ledger.get_rules_version() < version {
             self.propose_command(&Command::SetRules(version));
+        }
+        if ledger.get_rules_version() >= 5 {
+            self.call_sequencer(|sequencer| sequencer.purchase_guard = None);
         }
         if !ledger.get_credit().has_initial_share() {
             self.propose_command(&crate::credit::create_initial_share(&self.partition));

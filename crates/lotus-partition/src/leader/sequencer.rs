@@ -14,7 +14,9 @@ use crate::state::create_decline;
 use lotus_frames::DeclineReason;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
-use lotus_ledger::{Command, EntryHeader, QuoteCommand, RequestCommand};
+use lotus_ledger::{
+    Command, EntryHeader, Ledger, PurchaseCheck, PurchaseGuard, QuoteCommand, RequestCommand,
+};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{
@@ -69,6 +71,8 @@ pub(crate) struct Sequencer {
     barrier_end: Time,
     pub allowances: Allowances,
     pub(super) dominance: super::dominance::Dominance,
+    /// Set until the ledger has rules version 5.
+    pub(super) purchase_guard: Option<Box<PurchaseGuard>>,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
@@ -98,6 +102,7 @@ impl Sequencer {
             barrier_end: Time::ZERO,
             allowances: Allowances::default(),
             dominance: Default::default(),
+            purchase_guard: None,
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),
@@ -174,6 +179,39 @@ impl Sequencer {
         now + self.window.get_typical_latency(now)
     }
 
+    /// Must precede [`append_record`](Self::append_record). Returns false if `record` needs a
+    /// [`PurchaseCheck`] instead.
+    #[inline(always)]
+    pub fn try_guard_record(
+        &mut self,
+        record: RequestRecord,
+        instrument: u16,
+        firm: FirmId,
+    ) -> bool {
+        #[inline(never)]
+        fn guard_record(
+            (guard, window): (&mut PurchaseGuard, &CommitWindow),
+            record: RequestRecord,
+            (instrument, firm): (u16, FirmId),
+        ) -> bool {
+            let action = record.decode_action();
+            guard.record_request((instrument.into(), firm), &action, window.get_batch_numbers());
+            !PurchaseGuard::needs_check(&action)
+        }
+        let guard = self.purchase_guard.as_mut();
+        guard.is_none_or(|guard| guard_record((guard, &self.window), record, (instrument, firm)))
+    }
+
+    /// Returns the [`Submission::purchase_check`] of a request in `book`.
+    pub fn create_purchase_check(
+        &self,
+        Submission { command, firm, .. }: &Submission,
+        state: (&Ledger, lotus_book::BookRef),
+    ) -> Option<Box<PurchaseCheck>> {
+        let batches = self.window.get_batch_numbers();
+        Some(Box::new(self.purchase_guard.as_ref()?.create_check((command, *firm), state, batches)))
+    }
+
     /// Sequences a request into one of the [free slots](Self::count_free_slots).
     #[inline(always)]
     pub fn append_record(&mut self, record: RequestRecord, instrument: u16, gateway_epoch: u32) {
@@ -245,7 +283,7 @@ impl Sequencer {
         command: Box<QuoteCommand>,
         (firm, origin): (FirmId, (GatewayId, u64)),
         deadline: Time,
-        now: Time,
+        (ledger, now): (&Ledger, Time),
     ) {
         if now <= self.interruption_time {
             return;
@@ -269,6 +307,9 @@ impl Sequencer {
             self.reserved_entry_count += if is_window_full { entry_count } else { 0 };
             if self.term.is_some() {
                 self.batch_command_count += entry_count.saturating_sub(1);
+            }
+            if let Some(guard) = &mut self.purchase_guard {
+                guard.record_quotes((&command, firm), ledger, self.window.get_batch_numbers());
             }
             return self.append_command(&Command::MassQuote(command));
         };
@@ -417,7 +458,7 @@ impl Sequencer {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
         } else if self.barriers.is_overtaken(&submission.command, now) {
             self.refuse(&submission, RefuseReason::Overtaken);
-        } else if !self.try_reserve_commit_slot(&submission) {
+        } else if !self.try_reserve_commit_slot(&submission) || self.may_diverge(&submission) {
             self.refuse(&submission, RefuseReason::Overloaded);
         } else if self.has_restrictions(now)
             && let Err(delay) = self.allowances.check_request(
@@ -439,8 +480,21 @@ impl Sequencer {
                 self.barriers.insert(&submission.command, now, self.barrier_end);
             }
             self.queue_latency.record_interval(submission.enqueue_time, now);
-            self.append_command(&Command::Request(submission.command));
+            let Submission { command, firm, .. } = submission;
+            if let Some(guard) = &mut self.purchase_guard {
+                let batches = self.window.get_batch_numbers();
+                guard.record_request((command.instrument, firm), &command.action, batches);
+            }
+            self.append_command(&Command::Request(command));
         }
+    }
+
+    /// Returns whether the outcome of a request can depend on a replica's cache.
+    #[inline(always)]
+    fn may_diverge(&self, Submission { command, firm, purchase_check, .. }: &Submission) -> bool {
+        (self.purchase_guard.as_ref().zip(purchase_check.as_ref())).is_some_and(|(guard, check)| {
+            !guard.is_deterministic(check, (command.instrument, *firm))
+        })
     }
 
     #[inline(always)]
@@ -459,6 +513,9 @@ impl Sequencer {
 
     /// Adds a command to the batch, whatever the state of the window.
     pub fn append_command(&mut self, command: &Command) {
+        if let Some(guard) = &mut self.purchase_guard {
+            guard.record_command(command, self.window.get_batch_numbers());
+        }
         self.append_with(|batch| command.append_to(batch));
         // Retention removes a day's last entry, which must have no output of the next day.
         if matches!(command, Command::Market(lotus_ledger::MarketCommand::FinishDay)) {

@@ -134,6 +134,53 @@ fn does_not_use_credit_that_a_lost_history_has_given_away() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
+#[test]
+fn refuses_only_a_market_purchase_that_can_depend_on_a_cache_until_the_finalization() {
+    use lotus_types::{OrderOptions, SelfTradePrevention::CancelResting, TimeInForce};
+    let start_at_old_version = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.new_release_percent = Some(100);
+        plan.protection.risk_limits.max_order_notional = 2;
+    };
+    let violations = find_violations(0, start_at_old_version, |simulation, _| {
+        // The offer and a purchase arrive together, so the offer is not applied yet.
+        let is_answered = |simulation: &mut Simulation, has_new_offer: bool, quantity| {
+            let offer = create_order(simulation.now + 1, Side::Sell, 1);
+            let purchase = Action::New {
+                order_id: OrderId(simulation.now),
+                side: Side::Buy,
+                price: None,
+                quantity: Quantity(quantity),
+                time_in_force: TimeInForce::FillOrKill,
+                options: OrderOptions {
+                    self_trade_prevention: Some(CancelResting),
+                    ..OrderOptions::NONE
+                },
+            };
+            let (symbol, count) =
+                (simulation.plan.instruments[0].symbol, list_reports(simulation).len());
+            simulation.access_member(simulation.plan.member_count, |member, context| {
+                for action in [offer, purchase].into_iter().skip(usize::from(!has_new_offer)) {
+                    member.send_request(symbol, action, context);
+                }
+            });
+            simulation.run_for(ROUND_TRIP).unwrap();
+            list_reports(simulation).len() > count + usize::from(has_new_offer)
+        };
+
+        // At the price of the offer, `max_order_notional` allows a quantity of 400.
+        let cases = [(false, 401), (true, 401), (false, 401), (false, 400)];
+        let actual =
+            cases.map(|(has_offer, quantity)| is_answered(simulation, has_offer, quantity));
+
+        assert_eq!(actual, [true, false, false, true]);
+        simulation.complete_upgrade()?;
+        assert!(is_answered(simulation, true, 401));
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 /// Returns the totals of partition 1 for partition 0.
 fn create_update(ledger: &Ledger) -> CreditUpdate {
     let (credit, day_number) = (ledger.get_credit(), ledger.trading_day.get_day_number());
