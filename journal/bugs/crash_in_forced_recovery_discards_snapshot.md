@@ -12,4 +12,6 @@ Status: fixed
   - Rejected: a refusal by the storing replica alone. The other survivor's override raises the term, and the first Raft message of that term discards the snapshot too.
 - **The simulation** had required a snapshot only of a sole survivor, and its operator never chose one for a majority. It now uses the command's own rules for both.
   In this seed the second replica turned out to have an even later snapshot, which the real command would have chosen. So the seed passes without the wait, and only the directed test shows the bug.
-- **Tests.** `keeps_a_snapshot_that_a_slow_disk_stores_only_after_the_command_has_started` and `waits_for_pending_entries_only_if_no_replica_of_their_group_has_committed_them`.
+- **A second cause.** That stricter check failed in one of 10,000 seeds. A holder offered its snapshot only if the available voters were no quorum, and counted itself among them even during its Recovery. Beside one lagging
+  survivor that had not restarted, the command therefore discarded the snapshot. The holder now counts only if it is available.
+- **Tests.** `forces_a_sole_voter_from_its_snapshot_beside_a_lagging_survivor_that_has_not_restarted`, `keeps_a_snapshot_that_a_slow_disk_stores_only_after_the_command_has_started` and `waits_for_pending_entries_only_if_no_replica_of_their_group_has_committed_them`.

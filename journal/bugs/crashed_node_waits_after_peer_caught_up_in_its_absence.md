@@ -7,5 +7,6 @@
 - **Argument:** A later lineage of B has probed A, which then forgets the id in both places, unless A or B was no member in its round. If B was none, C has stored that demotion and dropped the id. If A was none, the round needed the answer of C, which has voted throughout, and C dropped the id then. A round that reaches C only after its confirmation finds a configuration at least as recent, so any demotion lies beyond the confirmed position, where A sees it or suspends the id again.
 - **Rejected:** Learning a missing id from C. A may have answered a later lineage that has yet to probe C. The model finds that as `LearnLineageFromHolder`.
 - **Model:** Two further logs, in which one of four voters leaves and joins again, passed once with 15 and 22 million states, and are too slow to keep. The first showed that the model counted a nonvoter's acknowledgement. No log has room for both a lagging holder and a skipping replica, so the check of the holder's position rests on the argument and the group simulation.
-- **What remains:** A loses the id if its own process ends, or C dies, in the tick between an overtaking chunk and the next answer.
-- **Tests:** `resumes_with_a_voter_that_has_caught_up_during_its_absence`, and `confirm_through_holders` in `restart_model.rs`.
+- **Second fix:** A still lost the id if its own process ended, or C died, between an overtaking chunk and the next answer. A source now sends its held ids and its own before each chunk of entries, on the same connection. Its commit position covers the chunk, so nothing is suspended.
+  That connection can deliver the message late, which the argument allows: it only states what was true at that position. Cost: one small message for each chunk.
+- **Tests:** `keeps_the_id_of_an_absent_voter_through_a_crash_at_any_time_of_a_catch_up`, `resumes_with_a_voter_that_has_caught_up_during_its_absence`, and `confirm_through_holders` in `restart_model.rs`.

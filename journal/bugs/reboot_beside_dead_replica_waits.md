@@ -1,6 +1,6 @@
 # A clean stop and a reboot beside a dead replica need an operator
 
-Status: open
+Status: open, and no fix exists within the fault model
 
 - **Found by** the independent test of the admitted area. 0.3.0 resumed by itself, with [a token on the disk](restart_beside_dead_replica_waits.md).
 - **Symptom.** One of three replicas is dead. A second stops cleanly, its machine reboots, and the partition waits until an operator runs `resume-without`.
@@ -20,3 +20,11 @@ Verdict: holds in part.
 - The two runs are equal for A and B if `resume-without` may succeed at once, and a token may be used at any later time. So no fix exists for a reboot of unbounded length, and the fault model allows this wait.
 - A token that expires escapes them. A honors it for a fixed time on its own clock, and `resume-without A` waits that long if B has one. The second run then reaches A only with an expired token. That fixes a quick reboot, but delays the command, and makes safety depend on the rate of A's clock.
 - The operator's word that A's process has ended is a fix too, of the same kind as `--old-machines-are-erased`.
+
+## The two escapes
+
+- **A token that expires does not separate the runs.** The fault model allows a node to be paused for any time. In the second run, suspend A's machine from B's stop until B's return with the copy. Its monotonic clock stands still, and nothing obliges its wall clock to be right
+  before it meets B. A then sees the short reboot of the first run, however long `resume-without` has waited, and acknowledged orders are lost with one old disk.
+- **The operator's word removes the second run from the model, and with it a promise.** `resume-without` could no longer name a node that is only cut off, which is [a fixed bug](resume_without_refuses_cut_off_node.md), and a wrong word would lose orders.
+
+So any rule that trades in the first run loses orders in the second, unless the command may be refused. The wait loses nothing, and one command ends it.

@@ -54,6 +54,13 @@ pub(super) trait ConfigurationExt {
         self.get_voters() | self.get_nonvoters()
     }
 
+    /// Returns the nodes that may hold each other's lineage ids: the voters, and the two nonvoters that
+    /// can join three voters together.
+    fn get_holders(&self) -> NodeSet {
+        let (voters, nonvoters) = (self.get_voters(), self.get_nonvoters());
+        if (voters.len(), nonvoters.len()) == (3, 2) { voters | nonvoters } else { voters }
+    }
+
     fn is_known(&self) -> bool {
         !self.get_voters().is_empty()
     }

@@ -61,8 +61,8 @@ pub(super) struct Log {
     last_empty_index: u64,
     /// The last appended entries whose predecessors have another term. Each is in memory or committed.
     term_starts: VecDeque<TermStart>,
-    /// The nodes that have been voters throughout since `take_continuous_voters`.
-    continuous_voters: NodeSet,
+    /// The next result of `take_continuous_holders`.
+    continuous_holders: NodeSet,
     slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
 }
 
@@ -352,11 +352,32 @@ impl Log {
         self.last_empty_index
     }
 
-    /// Returns the nodes that were voters at the previous call and in every entry appended since.
-    /// Of skipped entries only the last counts. There are none if entries have been forced meanwhile.
-    pub fn take_continuous_voters(&mut self) -> NodeSet {
-        let voters = self.get_configuration().get_voters();
-        std::mem::replace(&mut self.continuous_voters, voters)
+    /// Returns the nodes that were [holders](ConfigurationExt::get_holders) at the previous call and in
+    /// every entry appended since. None has lost its vote, and a nonvoter stays only while the log grows
+    /// within one term. Of skipped entries only the last counts. There are none after an override.
+    pub fn take_continuous_holders(&mut self) -> NodeSet {
+        let holders = self.get_configuration().get_holders();
+        std::mem::replace(&mut self.continuous_holders, holders)
+    }
+
+    /// Must precede the append of an `entry` without data. No other changes the term or the configuration.
+    #[cold]
+    fn update_continuous_holders(&mut self, entry: &Entry) {
+        let (previous, previous_term) = (self.get_configuration(), self.get_last_position().term);
+        let demoted_nodes = previous.get_voters() - entry.configuration.get_voters();
+        let holders = if get_fork_count(entry.term) > get_fork_count(previous_term) {
+            NodeSet::default()
+        } else if entry.term != previous_term {
+            previous.get_voters() - demoted_nodes
+        } else {
+            entry.configuration.get_holders() - demoted_nodes
+        };
+        self.continuous_holders = self.continuous_holders & holders;
+    }
+
+    #[cold]
+    fn drop_nonvoting_holders(&mut self) {
+        self.continuous_holders = self.continuous_holders & self.get_configuration().get_voters();
     }
 
     /// Drops the entries from `index` on, which must be uncommitted.
@@ -369,6 +390,9 @@ impl Log {
         );
         self.slots.truncate((index - self.base.index - 1) as usize);
         self.truncate_term_starts(index - 1);
+        if index <= last_index {
+            self.drop_nonvoting_holders();
+        }
     }
 
     /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
@@ -395,12 +419,9 @@ impl Log {
                 entry.configuration.forced_range = self.compute_forced_range(entry.index);
             }
         }
-        self.continuous_voters = self.continuous_voters & entry.configuration.get_voters();
         if entry.data.is_empty() {
             self.last_empty_index = entry.index;
-            if get_fork_count(entry.term) > get_fork_count(self.get_last_position().term) {
-                self.continuous_voters = NodeSet::default();
-            }
+            self.update_continuous_holders(&entry);
         }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
         self.slots.push_back(Slot { end_offset: self.get_last_offset() + size, entry });
@@ -419,13 +440,14 @@ impl Log {
     pub fn reset_entries(&mut self, ArchiveEnd { position: base, configuration }: ArchiveEnd) {
         let commit = self.hard_state.commit;
         assert!(base.index > commit, "the archive's {base:?} conflicts with commit index {commit}");
+        self.drop_nonvoting_holders();
         self.slots = SegmentedQueue::default();
         self.truncate_term_starts(commit);
         self.base = base;
         self.base_configuration = configuration;
         self.archived_index = base.index;
         self.last_empty_index = base.index;
-        self.continuous_voters = self.continuous_voters & configuration.get_voters();
+        self.drop_nonvoting_holders();
         self.hard_state.commit = base.index;
     }
 }
@@ -436,6 +458,30 @@ mod tests {
     use crate::configuration::create_configuration;
     use lotus_journal::get_next_fork_term;
     use lotus_types::NodeId;
+
+    /// Nodes 3 and 4 are nonvoters beside three voters in term 1.
+    #[test]
+    fn keeps_a_nonvoting_holder_only_until_a_new_term_or_a_truncation_precedes_its_promotion() {
+        let create_step = |(index, term, voters, nonvoters)| {
+            let configuration = Configuration { voters, nonvoters, ..Configuration::default() };
+            Entry { index, term, configuration, ..Entry::default() }
+        };
+        for (steps, expected) in [
+            (&[(2, 1, 0b11111, 0b11000), (3, 2, 0b11111, 0b11000)][..], 0b11111),
+            (&[(2, 2, 0b111, 0b11000), (3, 2, 0b11111, 0b11000)], 0b111),
+            (&[(2, 1, 0b11111, 0b11000), (2, 1, 0b111, 0b11000)], 0b111),
+            (&[(2, 1, 0b11111, 0b11000), (3, 1, 0b111, 0b11000)], 0b111),
+            (&[(2, 1, 0b111, 0b1000), (3, 1, 0b111, 0b11000)], 0b111),
+        ] {
+            let mut log = Log::new(StoredGroup::default());
+            log.append_entry(create_step((1, 1, 0b111, 0b11000)));
+            log.take_continuous_holders();
+
+            steps.iter().for_each(|&step| log.append_entry(create_step(step)));
+
+            assert_eq!(log.take_continuous_holders(), NodeSet(expected), "{steps:?}");
+        }
+    }
 
     /// Returns a log of entries without data that have `terms`, with the commit index 1.
     fn create_log(terms: &[u64]) -> Log {

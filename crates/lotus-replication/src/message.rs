@@ -101,7 +101,7 @@ pub(super) enum Message {
     TermStarts(Vec<crate::TermStart>, Option<u64>),
     /// The sender skips entries, and some voter cannot confirm the id of its own lineage.
     HeldIdsRequest,
-    /// The ids that the sender holds with a log that reaches `commit`.
+    /// The id of the sender, and those that it holds, with a log that reaches `commit`.
     HeldIds {
         commit: LogPosition,
         ids: Vec<(NodeId, u64)>,
@@ -212,9 +212,12 @@ pub(super) struct CopyChunk {
 }
 
 impl Message {
-    /// Returns whether the message belongs on the bulk connection.
+    /// Returns whether the message belongs on the bulk connection. Held ids must precede their chunk there.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Message::ArchivePiece { .. } | Message::ArchiveChunk(_))
+        matches!(
+            self,
+            Message::ArchivePiece { .. } | Message::ArchiveChunk(_) | Message::HeldIds { .. }
+        )
     }
 }
 

@@ -12,7 +12,7 @@ const NODE_COUNT: usize = 5;
 /// Only the nodes below this restart. Any other can be silent for any time.
 const RESTARTING_COUNT: usize = 2;
 
-/// The voters and the nonvoting members, as bit sets.
+/// The voters and the nonvoting members, as bit sets. The two nodes that join three voters are in both.
 #[derive(Clone, Copy)]
 struct Configuration(u8, u8);
 
@@ -26,7 +26,13 @@ impl Configuration {
     }
 
     fn is_quorum(self, nodes: u8) -> bool {
-        2 * (nodes & self.0).count_ones() > self.0.count_ones()
+        let is_majority = |voters: u8| 2 * (nodes & voters).count_ones() > voters.count_ones();
+        is_majority(self.0) && is_majority(self.0 & !self.1)
+    }
+
+    fn has_holder(self, node: usize) -> bool {
+        let is_growing = (self.0.count_ones(), (self.1 & !self.0).count_ones()) == (3, 2);
+        self.has_voter(node) || (is_growing && self.1 >> node & 1 == 1)
     }
 }
 
@@ -184,12 +190,16 @@ impl Group {
     fn store_entry(&self, state: &mut State, id: usize) {
         let node = &mut state.nodes[id];
         let machine = node.get_machine_mut();
+        let previous = self.get_configuration(machine.index);
         machine.index = (machine.index + 1).min(state.commit_index + 1);
         let (index, configuration) = (machine.index, self.get_configuration(machine.index));
         machine.record = machine.record.map(|_| index);
         for (owner, held) in machine.held.iter_mut().enumerate() {
-            let is_voting = configuration.has_voter(id) && configuration.has_voter(owner);
-            held.take_if(|_| !is_voting && !self.has_defect(Defect::KeepLineageOfFormerVoter));
+            let is_kept = [id, owner].into_iter().all(|node| {
+                configuration.has_voter(node)
+                    || (configuration.has_holder(node) && !previous.has_voter(node))
+            });
+            held.take_if(|_| !is_kept && !self.has_defect(Defect::KeepLineageOfFormerVoter));
         }
         if index <= state.commit_index {
             node.promised_index = node.promised_index.max(index);
@@ -238,13 +248,18 @@ impl Group {
 
     /// Returns whether node `id` may learn the id of `owner`.
     fn may_learn_lineage(&self, state: &State, id: usize, owner: usize) -> bool {
-        let configuration = self.get_configuration(state.nodes[id].get_machine().index);
+        let index = state.nodes[id].get_machine().index;
+        let configuration = self.get_configuration(index);
+        let is_holder = |node| {
+            configuration.has_voter(node)
+                || (configuration.has_holder(node) && index <= state.commit_index)
+        };
         let is_confirmed = !matches!(state.nodes[owner].phase, Phase::Probing(_))
             || self.has_defect(Defect::LearnUnconfirmedLineage);
         is_confirmed
             && id != owner
-            && configuration.has_voter(id)
-            && configuration.has_voter(owner)
+            && is_holder(id)
+            && is_holder(owner)
             && state.nodes[id].phase == Phase::Recovered
     }
 
@@ -509,13 +524,20 @@ const CHANGES: [&[Configuration]; 3] = [
     ],
 ];
 
+/// Steps to five voters, in which node 0 is one of the two that join, and then one of the three.
+const GROWTHS: [&[Configuration]; 2] = [
+    &[Configuration(0b1110, 0b10001), Configuration(0b11111, 0b10001)],
+    &[Configuration(0b111, 0b11000), Configuration(0b11111, 0b11000)],
+];
+
 /// Returns a path to a broken promise, if there is one. `EXTRA_RESTARTS` deepens the search.
 fn find_violation(defect: Option<Defect>) -> Option<Vec<Action>> {
     let extra_count = std::env::var("EXTRA_RESTARTS").map_or(0, |text| text.parse().unwrap());
     let logs = CHANGES
         .map(|log| (log, 1, 2, false))
         .into_iter()
-        .chain([(&[THREE; 2][..], 2, 3, true), (&[FIVE; 2], 2, 2, false)]);
+        .chain([(&[THREE; 2][..], 2, 3, true), (&[FIVE; 2], 2, 2, false)])
+        .chain(GROWTHS.map(|log| (log, 1, 2, false)));
     logs.into_iter().find_map(|(log, restarting_count, restart_count, has_operator)| {
         let max_restart_count = restart_count + extra_count;
         let group = Group { log, restarting_count, max_restart_count, has_operator, defect };

@@ -32,8 +32,8 @@ pub(super) struct Core {
     pub persistence: Persistence,
     pub election: Election,
     pub lineage: Lineage,
-    /// The voters whose lineages this replica may hold.
-    pub continuous_voters: NodeSet,
+    /// The nodes whose lineages this replica may hold.
+    pub continuous_holders: NodeSet,
     /// The application no longer needs the entries up to this index in memory.
     pub applied_index: u64,
     pub commit_timer: CommitTimer,
@@ -41,6 +41,8 @@ pub(super) struct Core {
     inherited_index: u64,
     /// The leader's first entry or latest change of the configuration.
     change_index: u64,
+    /// The ticks since that has committed.
+    pub committed_change_ticks: u32,
     /// When the evidence expires that this replica has reached its leader's commit index. It ages
     /// with time and not with ticks, so it also expires while this node is paused.
     current_until: Time,
@@ -57,11 +59,12 @@ impl Core {
             persistence: Persistence::new(markers),
             election: Election::default(),
             lineage,
-            continuous_voters: NodeSet(u128::MAX),
+            continuous_holders: NodeSet(u128::MAX),
             applied_index: 0,
             commit_timer: CommitTimer::default(),
             inherited_index: 0,
             change_index: 0,
+            committed_change_ticks: 0,
             current_until: Time::ZERO,
             confirmed_term: 0,
             env,
@@ -255,7 +258,7 @@ impl Core {
         let (index, term) = (self.raft.get_log().get_last_index() + 1, self.raft.get_term());
         let entry = Entry { index, term, configuration, data: Bytes::new() };
         self.raft.append_entries([entry]);
-        self.change_index = index;
+        (self.change_index, self.committed_change_ticks) = (index, 0);
         self.collect_raft_output();
     }
 

@@ -13,6 +13,7 @@ use super::peer::Peer;
 use super::probe::RoundSummary;
 use super::recovery::{Markers, Recovery};
 use super::transfer::Transfers;
+use crate::Readiness;
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::{CopyChunk, Message};
 use crate::raft_adapter::get_raft_id;
@@ -138,8 +139,12 @@ pub fn check_copy_source(
 /// Only a sole voter can continue from a snapshot, which may be newer than every log of that quorum.
 pub fn can_force_from_snapshot(core: &Core, transfers: &Transfers) -> bool {
     transfers.find_detached_snapshot(core).is_some_and(|ArchiveEnd { configuration, .. }| {
+        let mut available_nodes = core.peers.select_nodes(Peer::is_available);
+        if core.peers.own_readiness == Readiness::Unavailable {
+            available_nodes = available_nodes - core.env.node.into();
+        }
         configuration.is_quorum(select_reachable_replicas(core, configuration))
-            && !configuration.is_quorum(core.peers.select_nodes(Peer::is_available))
+            && !configuration.is_quorum(available_nodes)
     })
 }
 

@@ -12,6 +12,9 @@
 //!    no vote.
 //! 3. A catch-up skips entries. It drops the id too, unless the lineage's process was still running
 //!    after the last of those entries had committed, or [another holder](confirmation) has them all.
+//! 4. Two nonvoters that are about to join three voters exchange ids with them, because the group may need
+//!    them before they know of their promotion. A round can skip them on a removal that never commits, so such an id
+//!    is learned only once that step and the log's term have committed, and a new term drops it.
 //!
 //! The first round of another lineage therefore had the answer of one of these holders, or followed
 //! a demotion that one of them has stored. `tests/restart_model.rs` checks this.
@@ -48,7 +51,7 @@ use crate::message::{Message, ProbeAnswer};
 use crate::options::ReplicaOptions;
 
 pub(crate) use self::clocks::ClockSample;
-pub(super) use self::confirmation::{answer_held_ids_request, handle_held_ids};
+pub(super) use self::confirmation::{handle_held_ids, send_held_ids};
 
 /// The index of the id, which is 0 unless the record is valid.
 const ID_WORD: usize = 0;
@@ -292,8 +295,13 @@ impl Lineage {
     /// Records the `commit` in a probe answer of `node`, unless the held id may be of another process.
     pub fn record_answered_commit(&mut self, node: NodeId, commit: LogPosition) {
         if self.get_held_id(node) == 0 || self.confirmed_nodes.contains(node) {
-            self.confirmed_commits.insert(node, commit);
+            self.raise_confirmed_commit(node, commit);
         }
+    }
+
+    fn raise_confirmed_commit(&mut self, node: NodeId, commit: LogPosition) {
+        let confirmed_commit = self.confirmed_commits.entry(node).or_default();
+        *confirmed_commit = commit.max(*confirmed_commit);
     }
 
     /// `is_current` says that the replica has every committed entry.
@@ -334,19 +342,32 @@ fn get_peer_word(node: NodeId) -> usize {
 
 /// Applies rule 2 to the entries since the last call. It must precede their write.
 fn drop_ids_of_former_voters(core: &mut Core) {
-    let voters = core.raft.get_log_mut().take_continuous_voters();
+    let voters = core.raft.get_log_mut().take_continuous_holders();
     let voters = if voters.contains(core.env.node) { voters } else { NodeSet::default() };
-    if std::mem::replace(&mut core.continuous_voters, voters) != voters {
+    if std::mem::replace(&mut core.continuous_holders, voters) != voters {
         core.lineage.drop_held_ids(voters);
     }
 }
 
 /// Returns the voters whose ids rules 2 and 3 allow.
 fn select_holdable_voters(core: &Core, transfers: &Transfers) -> NodeSet {
-    let Some(index) = transfers.find_bypassed_index() else { return core.continuous_voters };
+    let Some(index) = transfers.find_bypassed_index() else { return core.continuous_holders };
     let commits = core.lineage.confirmed_commits.iter();
     let commits = commits.filter(|&(_, &commit)| covers_index(core, commit, index));
-    core.continuous_voters & commits.map(|(node, _)| *node).collect()
+    core.continuous_holders & commits.map(|(node, _)| *node).collect()
+}
+
+/// Returns the continuous holders that vote, if this replica does.
+fn select_voting_holders(core: &Core) -> NodeSet {
+    let voters = core.continuous_holders & core.raft.get_log().get_configuration().get_voters();
+    if voters.contains(core.env.node) { voters } else { NodeSet::default() }
+}
+
+/// Returns those of `holders` whose ids rule 4 lets this replica learn now.
+fn select_learnable_holders(core: &Core, holders: NodeSet) -> NodeSet {
+    let log = core.raft.get_log();
+    let is_step_committed = log.get_last_empty_index() <= log.hard_state.commit;
+    if is_step_committed { holders } else { holders & select_voting_holders(core) }
 }
 
 /// Returns whether `commit` belongs to this replica's history, and is at least at `index`.
@@ -365,14 +386,15 @@ pub(super) fn advance_lineage(core: &mut Core, transfers: &Transfers) {
     drop_ids_of_former_voters(core);
     let voters = select_holdable_voters(core, transfers);
     if let Some(index) = transfers.find_bypassed_index() {
-        core.lineage.suspend_ids(core.continuous_voters - voters, index);
+        core.lineage.suspend_ids(core.continuous_holders - voters, index);
     }
     if !may_hold_ids(core) {
         return;
     }
     let available_nodes =
         core.peers.select_nodes(|peer| peer.is_available()) - core.env.node.into();
-    for node in ((voters & available_nodes) - core.lineage.asked_nodes).iter() {
+    let owners = select_learnable_holders(core, voters & available_nodes);
+    for node in (owners - core.lineage.asked_nodes).iter() {
         if core.lineage.get_held_id(node) == 0 || !core.lineage.confirmed_nodes.contains(node) {
             core.lineage.asked_nodes = core.lineage.asked_nodes | node.into();
             core.env.send(node, Message::LineageRequest);
@@ -386,7 +408,7 @@ pub(super) fn advance_lineage(core: &mut Core, transfers: &Transfers) {
             return;
         }
         let (nonce, lineage_id) = (core.env.create_nonce(), core.lineage.id);
-        for node in (core.continuous_voters & available_nodes).iter() {
+        for node in (core.continuous_holders & available_nodes).iter() {
             core.env.send(node, Message::Probe { nonce, lineage_id, is_blocked: false });
         }
     }
@@ -401,7 +423,8 @@ pub(super) fn answer_lineage_request(core: &mut Core, from: NodeId) {
 
 pub(super) fn handle_lineage(core: &mut Core, from: NodeId, id: u64, transfers: &Transfers) {
     drop_ids_of_former_voters(core);
-    if may_hold_ids(core) && select_holdable_voters(core, transfers).contains(from) {
+    let owners = select_learnable_holders(core, select_holdable_voters(core, transfers));
+    if may_hold_ids(core) && owners.contains(from) {
         core.lineage.set_held_id(from, id);
         core.lineage.confirmed_nodes = core.lineage.confirmed_nodes | from.into();
         core.lineage.asked_nodes = core.lineage.asked_nodes - from.into();

@@ -29,6 +29,11 @@ use super::transfer::Transfers;
 use crate::Readiness;
 use crate::configuration::ConfigurationExt;
 
+pub fn tick_membership(core: &mut Core) {
+    let tick_count = core.committed_change_ticks.saturating_add(1);
+    core.committed_change_ticks = if core.has_committed_change() { tick_count } else { 0 };
+}
+
 /// Makes the leader's next step towards the target, if one is possible.
 pub fn advance_membership(core: &mut Core, handover: &Handover, transfers: &Transfers) {
     if !core.raft.is_leader()

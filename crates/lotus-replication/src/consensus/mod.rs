@@ -88,7 +88,7 @@ impl Consensus {
         let lineage = Lineage::open(machine, &stored, &options, random);
         let mut log = Log::new(stored);
         // The record already reflects the stored entries.
-        log.take_continuous_voters();
+        log.take_continuous_holders();
         let stored_index = log.get_last_index();
         lineage.sent_entries.restore_entries(&mut log);
         let mut consensus = Self::create(Core::new(env, log, markers, lineage), target);
@@ -190,7 +190,7 @@ impl Consensus {
             Message::Lineage(id) => {
                 lineage::handle_lineage(&mut self.core, from, id, &self.transfers)
             }
-            Message::HeldIdsRequest => lineage::answer_held_ids_request(&mut self.core, from),
+            Message::HeldIdsRequest => lineage::send_held_ids(&mut self.core, from),
             Message::HeldIds { commit, ids } => {
                 lineage::handle_held_ids(&mut self.core, &self.transfers, commit, &ids)
             }
@@ -249,6 +249,7 @@ impl Consensus {
             self.core.persistence.tick_persistence(&self.core.raft);
             election::tick_election(&mut self.core);
             replication::tick_replication(&mut self.core);
+            membership::tick_membership(&mut self.core);
             self.recovery.tick_recovery(&mut self.core);
             self.run_required_steps();
             self.transfers.tick_transfer(&mut self.core);

@@ -356,6 +356,9 @@ impl Transfers {
             piece_count: pieces.len(),
             content,
         };
+        if matches!(content, ChunkContent::Entries { .. }) {
+            lineage::send_held_ids(core, to);
+        }
         for (index, payload) in pieces.into_iter().enumerate() {
             core.env.send(to, Message::ArchivePiece { nonce, index, payload });
         }

@@ -11,7 +11,9 @@ use lotus_journal::LogPosition;
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
-use super::{Lineage, covers_index, drop_ids_of_former_voters, may_hold_ids};
+use super::{
+    Lineage, covers_index, drop_ids_of_former_voters, may_hold_ids, select_voting_holders,
+};
 use crate::consensus::core::Core;
 use crate::consensus::transfer::Transfers;
 use crate::message::Message;
@@ -35,7 +37,7 @@ impl Lineage {
 
 /// Asks the `available_nodes`, if some other voter cannot confirm its own id.
 pub(super) fn request_held_ids(core: &mut Core, available_nodes: NodeSet) {
-    let other_voters = core.continuous_voters - core.env.node.into();
+    let other_voters = core.continuous_holders - core.env.node.into();
     if core.env.cluster_version >= HELD_IDS_VERSION && !(other_voters - available_nodes).is_empty()
     {
         for node in (other_voters & available_nodes).iter() {
@@ -44,13 +46,22 @@ pub(super) fn request_held_ids(core: &mut Core, available_nodes: NodeSet) {
     }
 }
 
-pub fn answer_held_ids_request(core: &mut Core, from: NodeId) {
+/// Sends the held ids and this replica's own. Before a chunk of entries, that keeps the receiver `to` from
+/// suspending them.
+pub fn send_held_ids(core: &mut Core, to: NodeId) {
     drop_ids_of_former_voters(core);
-    if may_hold_ids(core) && !core.raft.get_log().is_fork_uncommitted() {
-        let ids = core.continuous_voters.iter().map(|node| (node, core.lineage.get_held_id(node)));
+    if core.env.cluster_version >= HELD_IDS_VERSION
+        && may_hold_ids(core)
+        && !core.raft.get_log().is_fork_uncommitted()
+    {
+        let get_id = |node| match node == core.env.node {
+            true => core.lineage.id,
+            false => core.lineage.get_held_id(node),
+        };
+        let ids = select_voting_holders(core).iter().map(|node| (node, get_id(node)));
         let ids = ids.filter(|&(_, id)| id != 0).collect();
         let commit = core.raft.get_log().get_commit_position();
-        core.env.send(from, Message::HeldIds { commit, ids });
+        core.env.send(to, Message::HeldIds { commit, ids });
     }
 }
 
@@ -65,15 +76,14 @@ pub fn handle_held_ids(
     if !may_hold_ids(core) || !covers_index(core, commit, index) {
         return;
     }
-    let Core { lineage, continuous_voters, .. } = core;
-    for node in continuous_voters.iter() {
+    let (voters, lineage) = (select_voting_holders(core), &mut core.lineage);
+    for node in voters.iter() {
         let Some(&(_, id)) = ids.iter().find(|(owner, _)| *owner == node) else { continue };
         if lineage.suspended_ids.get(&node) == Some(&id) {
             lineage.set_held_id(node, id);
             lineage.confirmed_commits.insert(node, commit);
         } else if id != 0 && lineage.get_held_id(node) == id {
-            let confirmed_commit = lineage.confirmed_commits.entry(node).or_default();
-            *confirmed_commit = commit.max(*confirmed_commit);
+            lineage.raise_confirmed_commit(node, commit);
         }
     }
 }

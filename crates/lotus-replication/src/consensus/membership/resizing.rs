@@ -16,6 +16,10 @@ use crate::consensus::core::Core;
 use crate::consensus::peer::Peer;
 use crate::consensus::transfer::Transfers;
 
+/// Leaves the two nonvoters a whole tick to exchange [lineage](crate::consensus::lineage) ids with the
+/// voters. Safety does not depend on it, and a cut link between two standbys must not stop the growth.
+const ID_EXCHANGE_TICKS: u32 = 2;
+
 /// Returns the numbers of voters and of target voters.
 fn count_voters(core: &Core) -> (usize, usize) {
     (core.peers.get_voters().len(), core.peers.get_target_set().len())
@@ -58,7 +62,8 @@ pub(super) fn plan_growth(
         return Some((voters, nonvoters | node.into()));
     }
     let have_synced_step = nonvoters.iter().all(|node| has_synced_step(core, node));
-    have_synced_step.then_some((voters | nonvoters, nonvoters))
+    (have_synced_step && core.committed_change_ticks >= ID_EXCHANGE_TICKS)
+        .then_some((voters | nonvoters, nonvoters))
 }
 
 /// Returns the two of five voters without which the group has its target.

@@ -141,15 +141,32 @@ fn keeps_five_voters_while_two_of_the_remaining_three_have_lost_their_disks() {
     scenario.finish();
 }
 
-/// Node 3 is needed for the quorum of five, but it holds no id before it has stored its promotion.
+/// A new voter is needed for the quorum of five, even before it has stored its promotion.
 #[test]
-#[should_panic(expected = "timed out")]
-fn known_issue_crash_beside_zone_failure_during_growth_waits() {
-    let mut scenario = Scenario::start_with_version(3, 5);
-    scenario.set_target(&[0, 1, 2, 3, 4]);
-    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.configurations.len() == 4);
+fn resumes_after_all_processes_crash_beside_a_failed_zone_at_every_step_to_five_voters() {
+    for (step_count, zone) in (1..=4).flat_map(|n| (0..3).map(move |zone| (n, zone))) {
+        for delay in [Duration::ZERO, MILLISECOND / 5, MILLISECOND] {
+            let mut scenario = Scenario::start_with_version(3, 5);
+            scenario.set_target(&[0, 1, 2, 3, 4]);
+            scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+                world.checker.configurations.len() > step_count
+            });
+            scenario.advance(delay);
+            let survivors = (0..5).filter(|node| node % 3 != zone);
 
-    scenario.inject(&[Stop(0), Kill(2), Kill(3), Crash(1), Crash(4), Start(0), Start(2), Start(3)]);
+            scenario.inject(&[
+                Stop(0),
+                Kill(1),
+                Kill(2),
+                Kill(3),
+                Kill(4),
+                Crash(zone),
+                Crash(zone + 3),
+            ]);
+            survivors.for_each(|node| scenario.inject(&[Start(node)]));
 
-    scenario.wait_until(10 * ELECTION_TIMEOUT, |world| world.find_leader().is_some());
+            scenario.wait_until(10 * ELECTION_TIMEOUT, |world| world.find_leader().is_some());
+            scenario.finish();
+        }
+    }
 }

@@ -597,6 +597,23 @@ fn resumes_with_a_voter_that_has_caught_up_during_its_absence() {
 }
 
 #[test]
+fn keeps_the_id_of_an_absent_voter_through_a_crash_at_any_time_of_a_catch_up() {
+    for delay in (1..40).map(|count| count * MILLISECOND) {
+        let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+        scenario.inject(&[Kill(2)]);
+        scenario.advance(20 * ELECTION_TIMEOUT);
+        scenario.inject(&[Start(2)]);
+        scenario.advance(delay);
+        scenario.inject(&[Kill(1), Kill(2)]);
+        scenario.start_and_await_commits(2);
+
+        scenario.inject(&[Crash(0)]);
+
+        scenario.start_and_await_commits(1);
+    }
+}
+
+#[test]
 #[should_panic(expected = "timed out")]
 fn known_issue_reboot_beside_dead_replica_waits() {
     let mut scenario = Scenario::start();

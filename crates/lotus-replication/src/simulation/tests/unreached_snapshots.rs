@@ -128,6 +128,26 @@ fn forces_a_sole_voter_from_a_snapshot_that_is_newer_than_the_logs_of_a_running_
 }
 
 #[test]
+fn forces_a_sole_voter_from_its_snapshot_beside_a_lagging_survivor_that_has_not_restarted() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    scenario.set_isolated(2, true);
+    let last_index = scenario.get_status(2).last_index;
+    wait_for_commit(&mut scenario, last_index + 300);
+    scenario.inject(&[Crash(0), Crash(1)]);
+    let disk = &mut scenario.0.nodes[1].disk;
+    *disk = disk.copy_with_damage(last_index / 2);
+    let index = disk.archive.find_last_snapshot_index();
+    scenario.0.checker.committed.truncate(index as usize);
+    scenario.inject(&[SetCut(1, 2, false), SetCut(2, 1, false), Start(1)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    assert!(scenario.get_status(2).recovery.is_none() && index > last_index + 100);
+
+    scenario.0.force_survivors(&[1, 2]).unwrap();
+
+    assert!(scenario.0.nodes[1].disk.archive.snapshots.contains_key(&index));
+}
+
+#[test]
 fn discards_a_snapshot_after_a_crash_during_the_override() {
     for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
         let (mut scenario, index) = start_with_interrupted_catch_up();
