@@ -35,7 +35,7 @@ mod version;
 
 pub use archive::{
     Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, DerivedFile,
-    LossRecord, SnapshotOrigin, SnapshotPart, TermTable,
+    LossRecord, MarkerKind, SnapshotOrigin, SnapshotPart, TermTable,
 };
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};

@@ -57,7 +57,7 @@ pub(super) struct Contents {
     /// The gaps that no peer can fill. Not stored.
     pub lost_gaps: Vec<RangeInclusive<u64>>,
     pub loss_records: Vec<LossRecord>,
-    pub excused_nodes: u128,
+    pub markers: std::collections::BTreeMap<super::MarkerKind, Vec<u128>>,
 }
 
 impl Contents {

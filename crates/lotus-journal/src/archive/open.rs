@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use super::contents::Contents;
-use super::excused_nodes::parse_excused_nodes;
 use super::file::{EntriesFile, MAX_INDEX, new_unreadable_entry, parse_entries, visit_frames};
+use super::markers::MarkerKind;
 use super::retention::START_MARKER_PREFIX;
 use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name, read_verified_end};
 use super::{Archive, lock};
@@ -68,8 +68,7 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
         }
     }
     contents.loss_records = names.iter().filter_map(|name| LossRecord::parse_name(name)).collect();
-    let excused_nodes = names.iter().filter_map(|name| parse_excused_nodes(name));
-    contents.excused_nodes = excused_nodes.fold(0, |nodes, others| nodes | others);
+    contents.markers = names.iter().filter_map(|name| MarkerKind::parse_name(name)).collect();
     Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
 }
 

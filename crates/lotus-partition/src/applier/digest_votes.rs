@@ -27,8 +27,10 @@ struct Ballot {
     term: u64,
     is_open: bool,
     tick_count: u32,
-    /// The index of the digest in the last vote.
-    voted_index: u64,
+    /// Whether a voter has passed the first queried entry, so that the leader must apply later ones.
+    is_passed: bool,
+    /// The index and the value of the digest in the last vote.
+    voted_digest: (u64, u64),
     votes: BTreeMap<NodeId, DigestVote>,
     /// When a committed entry has waited for the votes for one `order_deadline`.
     timeout_time: Option<Time>,
@@ -106,14 +108,16 @@ impl Applier {
                 self.count_digest_votes();
             }
         }
-        !self.is_awaiting_majority()
+        let DigestVotes { ballot, max_applied_index, .. } = &self.digest_votes;
+        !(self.is_awaiting_majority() || ballot.is_passed && max_applied_index.is_some())
     }
 
     /// Bounds the wait of a committed entry for a voter that lags. Returns when to call it again.
     #[cold]
     pub(super) fn poll_vote_timeout(&mut self, now: Time) -> Option<Time> {
         let votes = &mut self.digest_votes;
-        votes.max_applied_index.filter(|&index| index < self.partition.group.get_commit_index())?;
+        let commit_index = self.partition.group.get_commit_index();
+        votes.max_applied_index.filter(|&index| index < commit_index || votes.ballot.is_passed)?;
         let timeout = self.partition.options.order_deadline;
         let timeout_time = *votes.ballot.timeout_time.get_or_insert(now + timeout);
         if now >= timeout_time {
@@ -165,14 +169,17 @@ impl Applier {
         let DigestVotes { ballot, max_applied_index, .. } = &mut self.digest_votes;
         match (vote, max_applied_index) {
             (DigestVote::Passed(index), Some(max_index)) if index > *max_index => {
-                *max_index = index;
+                ballot.is_passed = true;
+                // Those entries can have requests, whose reports the next fences deliver after the vote.
+                self.stop_serving();
+                self.digest_votes.max_applied_index = Some(index);
                 self.request_digest_at(index);
                 self.partition.applier.wake();
             }
             (DigestVote::Passed(_), _) => {}
             _ => {
                 ballot.votes.insert(node, vote);
-                ballot.voted_index = digest.index;
+                ballot.voted_digest = (digest.index, digest.value);
                 self.count_digest_votes();
             }
         }
@@ -189,9 +196,11 @@ impl Applier {
                 && peers.get_link(node).is_some()
                 && !peers.is_suspected(node)
         });
-        let (objection_count, index) = (count_votes(DigestVote::Different), ballot.voted_index);
+        let (objection_count, (index, value)) =
+            (count_votes(DigestVote::Different), ballot.voted_digest);
         if 2 * objection_count > voters.len() || count_votes(DigestVote::DifferentFromServed) > 0 {
-            self.stop_for_different_output(index, "that of most replicas or of the last leader");
+            let digest = OutputDigest { term: ballot.term, index, value };
+            self.stop_for_different_output(digest, "that of most replicas or of the last leader");
             self.digest_votes.ballot.is_open = false;
         } else if 2 * (count_votes(DigestVote::Equal) + 1) > voters.len() {
             self.record_verified_index(index);

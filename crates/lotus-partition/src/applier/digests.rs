@@ -1,16 +1,16 @@
 //! Compares the output of a standby with that of its leader (`journal/rolling-upgrades.md`).
 //!
 //! Members have seen the leader's output, so a standby that differs is the one that stops. It keeps
-//! replicating, but neither applies, publishes nor serves until its node restarts. It also sets aside what it
-//! has computed since its last verified entry, so that neither that restart nor a peer uses it.
+//! replicating, but neither applies, publishes nor serves until a restart gives it other output. It also sets
+//! aside what it has computed since its last verified entry, so that neither that restart nor a peer uses it.
 //! A new leader has shown members nothing yet, so its first digest is put to a [vote](super::digest_votes).
 
 use super::Applier;
 use crate::Partition;
 use lotus_frames::{DigestVote, FrameHeader, OutputDigest, send_frame};
-use lotus_journal::Archive;
+use lotus_journal::{Archive, MarkerKind, get_fork_count};
 use lotus_ledger::Ledger;
-use lotus_runtime::{Job, JobQueue};
+use lotus_runtime::{Job, JobQueue, Waker};
 use lotus_types::NodeId;
 
 /// The part of the comparison that follows the ends of entries.
@@ -145,19 +145,32 @@ impl Applier {
             {
                 match querying_node {
                     Some(node) => self.send_objection(node, expected),
-                    None => self.stop_for_different_output(index, "its leader's"),
+                    None => self.stop_for_different_output(
+                        OutputDigest { value, ..expected },
+                        "its leader's",
+                    ),
                 }
             }
             _ => {}
         }
     }
 
-    pub(super) fn stop_for_different_output(&mut self, index: u64, reference: &str) {
+    /// Stops because its own `digest` differs from `reference`, and stores that digest.
+    pub(super) fn stop_for_different_output(&mut self, digest: OutputDigest, reference: &str) {
+        let OutputDigest { term, index, value } = digest;
+        let Partition { id, group, system, .. } = &*self.partition;
+        let (id, archive) = (*id, group.get_archive());
         tracing::error!(
-            partition = %self.partition.id,
+            partition = %id,
             index,
             "this replica stops applying, because its output differs from {reference}"
         );
+        drop(system.spawn_job(JobQueue::Compute, Waker::noop(), move || {
+            let fields = [term, index, value].map(u128::from);
+            if let Err(error) = archive.write_marker(MarkerKind::RejectedDigest, &fields) {
+                tracing::error!(partition = %id, %error, "cannot store the rejected digest");
+            }
+        }));
         self.partition.has_different_output.set(true);
         self.start_rebuild();
         self.partition.discard_unverified_files();
@@ -165,6 +178,18 @@ impl Applier {
 }
 
 impl Partition {
+    /// Returns the digest for which this replica has last stopped. A forced recovery since then voids it,
+    /// because that can renumber or replace its entry.
+    pub(crate) fn find_rejected_digest(&self) -> Option<OutputDigest> {
+        let fields = self.group.get_archive().get_marker(MarkerKind::RejectedDigest);
+        let [term, index, value] = <[u128; 3]>::try_from(fields).ok()?.map(|field| field as u64);
+        (get_fork_count(term) == get_fork_count(self.group.get_term())).then_some(OutputDigest {
+            term,
+            index,
+            value,
+        })
+    }
+
     /// Each job follows those of the discarded state that may still write such a file.
     pub(super) fn discard_unverified_files(&self) -> Vec<Job<()>> {
         let spawn_job = |queue| {

@@ -43,6 +43,8 @@ enum Phase {
     Rebuilding(RebuildJob, u64),
     /// The rebuild is repeated at this time, after a gap in the history or too many failures.
     AwaitingRetry(Time),
+    /// The commit index is below that of the [rejected digest](Partition::find_rejected_digest).
+    AwaitingCommit,
     AwaitingSkip(SkipWait),
     /// These books have yet to reach their owners.
     Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>),
@@ -372,6 +374,10 @@ impl Applier {
 
     fn start_capture(&mut self, previous: Option<Box<Rebuilt>>) {
         let (group, last_index) = (&self.partition.group, self.partition.group.get_commit_index());
+        // The rebuild must pass that entry, whose commit a restarted replica may have yet to learn.
+        if self.partition.find_rejected_digest().is_some_and(|digest| digest.index > last_index) {
+            return self.phase = Phase::AwaitingCommit;
+        }
         self.phase =
             Phase::Capturing(LogView::start_capture(group, last_index), last_index, previous);
         self.continue_capture();
@@ -414,7 +420,11 @@ impl Applier {
             Ok(mut rebuilt) => {
                 partition.last_failure.set(None);
                 let books = std::mem::take(&mut rebuilt.replay.books.heads);
+                let repeated_digest = rebuilt.repeated_digest;
                 self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter());
+                if let Some(digest) = repeated_digest {
+                    self.stop_for_different_output(digest, "the reference, as before its restart");
+                }
             }
             Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
                 if partition.last_failure.replace(Some(position)) == Some(position) {
@@ -583,8 +593,10 @@ impl Process for Applier {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        if matches!(self.phase, Phase::Capturing(..)) {
-            self.continue_capture();
+        match self.phase {
+            Phase::Capturing(..) => self.continue_capture(),
+            Phase::AwaitingCommit => self.start_capture(None),
+            _ => {}
         }
         self.poll_rebuild(context)?;
         if self.can_defer(context.get_time()) {

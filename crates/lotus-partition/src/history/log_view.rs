@@ -50,6 +50,8 @@ pub(crate) struct LogView {
     pub tail: Vec<Entry>,
     /// In a rebuild's job, it expires when nobody awaits the result.
     pub rebuild_interest: Option<std::sync::Weak<()>>,
+    /// In a rebuild's job, the digest for which the replica has stopped before.
+    pub rejected_digest: Option<lotus_frames::OutputDigest>,
 }
 
 impl LogView {
@@ -62,6 +64,7 @@ impl LogView {
             archived_index,
             tail,
             rebuild_interest: None,
+            rejected_digest: None,
         }
     }
 

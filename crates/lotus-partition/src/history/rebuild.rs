@@ -6,6 +6,7 @@ use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
 use crate::Partition;
 use crate::recording::{RebuildRecording, Recorder};
 use crate::snapshots::{SnapshotSchedule, tolerate_full_disk};
+use lotus_frames::OutputDigest;
 use lotus_journal::Entry;
 use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
@@ -26,6 +27,8 @@ pub(crate) struct Rebuilt {
     pub feed: Ring<FeedMessage>,
     pub schedule: SnapshotSchedule,
     pub recording: RebuildRecording,
+    /// The log's `rejected_digest`, if the replay has computed it again.
+    pub repeated_digest: Option<OutputDigest>,
     /// The ledger has the amendments of the entries up to this index.
     amended_index: u64,
 }
@@ -48,6 +51,7 @@ impl RebuildJob {
     pub fn spawn(partition: &Partition, mut log: LogView, previous: Option<Box<Rebuilt>>) -> Self {
         let (&Partition { id, options, hash_seed, .. }, interest) = (partition, Arc::new(()));
         log.rebuild_interest = Some(Arc::downgrade(&interest));
+        log.rejected_digest = partition.find_rejected_digest();
         let ledger = previous.as_ref().map(|previous| &previous.replay.ledger);
         let paused_index = ledger.filter(|it| it.is_paused()).map(|it| it.applied_index + 1);
         let rebuild = move || {
@@ -141,6 +145,12 @@ impl Rebuilt {
         }
         schedule.pass_entry(ledger, &books.pool);
         recording.finish_entry(ledger, log.get_last_index());
+        if let Some(digest) = log.rejected_digest
+            && digest.index == entry.index
+            && digest.value == ledger.compute_output_digest()
+        {
+            self.repeated_digest = Some(digest);
+        }
         Ok(if log.is_abandoned() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
@@ -180,7 +190,8 @@ pub(crate) fn rebuild_partition(
     let schedule = SnapshotSchedule::new(&replay.ledger, &replay.books.pool, options);
     let recording = RebuildRecording::new(&replay.ledger, log, options.chunk_length);
     let amended_index = log.get_last_index();
-    Rebuilt { replay, reports, feed, schedule, recording, amended_index }.apply_amended_log(log)
+    Rebuilt { replay, reports, feed, schedule, recording, repeated_digest: None, amended_index }
+        .apply_amended_log(log)
 }
 
 /// Advances `previous` to the end of `log`. Starts again from a snapshot if a later one exists, or

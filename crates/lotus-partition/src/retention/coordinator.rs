@@ -5,7 +5,7 @@ use super::boundary::{ReplicaReports, may_replace_snapshot};
 use crate::Partition;
 use crate::history::{RetentionGoal, find_due_boundary, list_period_ends};
 use lotus_frames::{FrameHeader, RetentionReport, send_frame};
-use lotus_journal::DiskLevel;
+use lotus_journal::{Archive, DiskLevel, MarkerKind};
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
 use lotus_options::RetentionPolicy;
@@ -39,11 +39,15 @@ pub(crate) struct RetentionCoordinator {
     pub assumed_boundary: u64,
 }
 
+fn get_excused_nodes(archive: &Archive) -> NodeSet {
+    NodeSet(archive.get_marker(MarkerKind::ExcusedNodes).pop().unwrap_or(0))
+}
+
 impl RetentionCoordinator {
     pub fn new(partition: Rc<Partition>) -> Self {
         let (reports, error, policy, goal, overdue_boundary) = Default::default();
         Self {
-            excused_nodes: NodeSet(partition.group.get_archive().get_excused_nodes()),
+            excused_nodes: get_excused_nodes(&partition.group.get_archive()),
             store_job: None,
             assumed_boundary: 0,
             partition,
@@ -62,14 +66,16 @@ impl RetentionCoordinator {
             self.excused_nodes.iter().filter(|&node| peers.is_suspected(node)).collect();
         self.store_job.take_if(|job| job.try_take().is_some());
         let (id, archive) = (*id, group.get_archive());
-        let stored_nodes = NodeSet(archive.get_excused_nodes());
+        let stored_nodes = get_excused_nodes(&archive);
         let nodes = match self.assumed_boundary > self.goal.boundary {
             true => self.excused_nodes,
             false => self.excused_nodes & stored_nodes,
         };
         if nodes != stored_nodes && self.store_job.is_none() {
             let store_nodes = move || {
-                if let Err(error) = archive.write_excused_nodes(nodes.0) {
+                let field = (!nodes.is_empty()).then_some(nodes.0);
+                if let Err(error) = archive.write_marker(MarkerKind::ExcusedNodes, field.as_slice())
+                {
                     tracing::warn!(partition = %id, %error, "cannot store the excused nodes");
                 }
             };

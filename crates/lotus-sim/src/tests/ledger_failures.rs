@@ -124,6 +124,35 @@ fn repairs_a_replica_whose_snapshot_has_other_output_by_a_restart() {
     );
 }
 
+/// Members have seen the leader's output, which the standbys' majority must not replace.
+#[test]
+fn keeps_both_standbys_stopped_if_a_restart_gives_them_the_same_output() {
+    for seed in 0..4 {
+        let violations = run_script(seed, set_typical_timing, |simulation, roles| {
+            let standbys = [roles.successor, roles.third];
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            corrupt_later_digests(simulation, roles.leader);
+            // The standbys have not stored the commit index yet.
+            simulation.wait_until(SECOND, |simulation| {
+                let phases = standbys.map(|node| get_replica(simulation, node).phase);
+                (phases == [PartitionPhase::OutputDiffers; 2])
+                    .then_some(())
+                    .ok_or(format!("{phases:?}"))
+            })?;
+            simulation.run_for(30 * MILLISECOND)?;
+
+            restart_nodes(simulation, &[0, 1, 2], None);
+            simulation.run_for(5 * SECOND)?;
+
+            let actual = standbys.map(|node| get_replica(simulation, node).phase);
+            assert_eq!(actual, [PartitionPhase::OutputDiffers; 2]);
+            assert_eq!(get_replica(simulation, roles.leader).phase, PartitionPhase::Trading);
+            Ok(())
+        });
+        assert_eq!(violations, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn starts_the_owner_of_an_idle_instrument_for_a_fault() {
     run_cluster(
@@ -262,6 +291,71 @@ fn sends_no_report_from_a_wrong_survivor_that_has_missed_a_commit_notice() {
         );
         check_orders_after_fault(simulation, &create_stop(&[leader], None))
     });
+}
+
+/// Makes the third replica store new entries at once, while it applies an earlier one for some time.
+/// The successor, which has a lasting difference if `is_wrong`, is elected meanwhile.
+/// `script` runs after its first commit.
+fn check_successor_beside_lagging_standby(is_wrong: bool, script: impl Fn(&mut Simulation, Roles)) {
+    let adjust_plan = |plan: &mut Plan| {
+        set_typical_timing(plan);
+        plan.venue.order_deadline = std::time::Duration::from_secs(1);
+    };
+    for seed in 0..2 {
+        let violations = run_script(seed, adjust_plan, |simulation, roles| {
+            let Roles { leader, successor, third } = roles;
+            simulation.run_for(SECOND + 100 * MILLISECOND - simulation.now)?;
+            if is_wrong {
+                corrupt_later_digests(simulation, successor);
+            }
+            simulation.nodes[third].reduction_cost = 300;
+            let symbols = (0..20_000).map(|index| format!("IDLE{index}").parse().unwrap());
+            let listings = symbols.map(|symbol| create_listing(symbol, 1));
+            simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
+                node.find_partition(PARTITION).unwrap().propose_commands(|_, _| listings);
+            });
+            simulation.run_for(10 * MILLISECOND)?;
+            let (index, report_count) =
+                (get_status(simulation, leader).last_index, list_reports(simulation).len());
+            simulation.start_fault(&create_kill(&[leader]));
+            for order_id in 1..20 {
+                send_action_and_wait(
+                    simulation,
+                    create_order(order_id, Side::Buy, 10),
+                    MILLISECOND,
+                )?;
+            }
+            let [leading, lagging] = [successor, third].map(|node| get_status(simulation, node));
+            assert!(leading.is_serving && leading.commit_index > index + 1, "{leading:?}");
+            assert!(lagging.applied_index < index, "{lagging:?}");
+
+            script(simulation, roles);
+            simulation.run_for(3 * SECOND)?;
+
+            let expected_count = if is_wrong { 0 } else { 19 };
+            assert_eq!(list_reports(simulation).len() - report_count, expected_count);
+            Ok(())
+        });
+        assert_eq!(violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn holds_the_reports_of_a_leader_that_commits_before_the_vote() {
+    for is_wrong in [true, false] {
+        check_successor_beside_lagging_standby(is_wrong, |_, _| {});
+    }
+}
+
+/// The standby forgets the query, and has passed its entry when the leader repeats it.
+#[test]
+fn holds_the_reports_of_a_leader_whose_standby_has_passed_the_queried_entry() {
+    for is_wrong in [true, false] {
+        check_successor_beside_lagging_standby(is_wrong, |simulation, Roles { third, .. }| {
+            simulation.nodes[third].reduction_cost = 0;
+            crash_applier(simulation, third);
+        });
+    }
 }
 
 #[test]
