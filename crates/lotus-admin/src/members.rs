@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_node::ConnectionView;
-use lotus_partition::{OrderQuery, OrderState, TraceFilter, TraceQuery};
+use lotus_partition::{ListedOrder, OrderQuery, OrderState, TraceFilter, TraceQuery};
 use lotus_types::{FirmId, OperatorAction, OrderId, PartitionId, SessionId, Symbol};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -65,6 +65,9 @@ pub struct OrderView {
     pub order_id: String,
     /// The sequence number of the event that gave it its queue position, apart from refills.
     pub reference: lotus_types::Sequence,
+    /// The last entry of its partition's log that the listing reflects. A node of 0.4.0 gives 0.
+    #[serde(default)]
+    pub log_index: u64,
     /// FIX's `ClOrdID`.
     pub client_order_id: Option<String>,
     /// FIX's `OrderID`.
@@ -97,9 +100,6 @@ pub struct TraceView {
     pub state: OrderState,
     /// Whether the order is older than the searched history, so that its first events are missing.
     pub is_carried: bool,
-    /// Its [`OrderView::reference`] at the start of that history, if it then had the searched id.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub carried_reference: Option<lotus_types::Sequence>,
     /// Its reports, each with a `time` and a `description`.
     pub events: Vec<serde_json::Value>,
 }
@@ -126,7 +126,7 @@ pub fn fetch_connections(
 }
 
 /// Sends `query` to the partition of `symbol`, or else to all, and passes on each answer.
-fn query_partitions<T: DeserializeOwned + Send>(
+pub(crate) fn query_partitions<T: DeserializeOwned + Send>(
     config: &ClusterConfig,
     symbol: Option<Symbol>,
     (name, query): (&str, &(impl Serialize + Sync)),
@@ -269,12 +269,11 @@ pub fn cancel_order(
         let orders = fetch_open_orders(config, query, timeout)?.orders;
         if let Some(order) = orders.iter().find(|order| order.venue_order_id.as_deref() == Some(id))
         {
-            let listing = (OrderId::from_operator_text(&order.order_id), order.reference);
-            is_canceled = crate::cancel_listed_order(config, (symbol, session), listing, timeout)?;
-            ensure!(
-                is_canceled,
-                "order {id} has just ended or keeps changing, so nothing was canceled"
-            );
+            let &OrderView { reference, log_index, .. } = order;
+            let order_id = OrderId::from_operator_text(&order.order_id);
+            let order = ListedOrder { symbol, session, order_id, reference, log_index };
+            is_canceled = crate::cancel_listed_order(config, order, timeout)?;
+            ensure!(is_canceled, "order {id} has just ended, so nothing was canceled");
         }
     }
     ensure!(

@@ -1,5 +1,6 @@
 //! The requests that change the cluster. Each answers with a sentence for the operator.
 
+use crate::members::SEARCH_TIMEOUT;
 use crate::{ApiError, Console, DemoControls, DemoFault, OrderTicket, run_blocking};
 use anyhow::{Context, Result, ensure};
 use axum::extract::State;
@@ -8,6 +9,7 @@ use axum::{Json, Router};
 use lotus_admin::{
     AdminClient, CrashTarget, NodeAdministration, NodeFault, discover_nodes, execute_market_request,
 };
+use lotus_partition::ListedOrder;
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
 use lotus_types::{OrderId, Sequence, SessionId, Symbol, TradingPhase};
@@ -20,19 +22,50 @@ const MARKET_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 enum Action {
-    Halt { symbol: String },
-    Resume { symbol: String },
-    Delist { symbol: String },
+    Halt {
+        symbol: String,
+    },
+    Resume {
+        symbol: String,
+    },
+    Delist {
+        symbol: String,
+    },
     HaltAll,
     ResumeAll,
-    Drain { node: u16 },
-    Undrain { node: u16 },
-    CrashProcess { node: u16, path: Vec<u64>, name: String },
-    CancelOrder { symbol: String, session: SessionId, order_id: String, reference: Sequence },
-    BreakTrade { symbol: String, sequence: Sequence },
-    SetFault { node: u16, fault: Option<DemoFault> },
-    SubmitOrder { ticket: OrderTicket },
-    CancelOrders { symbol: String },
+    Drain {
+        node: u16,
+    },
+    Undrain {
+        node: u16,
+    },
+    CrashProcess {
+        node: u16,
+        path: Vec<u64>,
+        name: String,
+    },
+    CancelOrder {
+        symbol: String,
+        session: SessionId,
+        order_id: String,
+        reference: Sequence,
+        #[serde(default)]
+        log_index: u64,
+    },
+    BreakTrade {
+        symbol: String,
+        sequence: Sequence,
+    },
+    SetFault {
+        node: u16,
+        fault: Option<DemoFault>,
+    },
+    SubmitOrder {
+        ticket: OrderTicket,
+    },
+    CancelOrders {
+        symbol: String,
+    },
 }
 
 pub(crate) fn create_routes() -> Router<Arc<Console>> {
@@ -90,18 +123,13 @@ impl Console {
                 set_node_state(node, NodeState::Active)?;
                 format!("Node {node} is active.")
             }
-            Action::CancelOrder { symbol, session, order_id, reference } => {
+            Action::CancelOrder { symbol, session, order_id, reference, log_index } => {
                 let (symbol, order_id) =
                     (Symbol::parse_untrusted(&symbol)?, OrderId(order_id.parse()?));
-                let (listing, timeout) = ((order_id, reference), crate::members::SEARCH_TIMEOUT);
+                let order = ListedOrder { symbol, session, order_id, reference, log_index };
                 ensure!(
-                    lotus_admin::cancel_listed_order(
-                        &self.config,
-                        (symbol, session),
-                        listing,
-                        timeout
-                    )?,
-                    "Nothing was canceled: the order has ended, or has changed too often since it was listed and is still open."
+                    lotus_admin::cancel_listed_order(&self.config, order, SEARCH_TIMEOUT)?,
+                    "Nothing was canceled: the order has ended."
                 );
                 "The order is canceled.".to_owned()
             }
@@ -110,8 +138,7 @@ impl Console {
                     symbol: Symbol::parse_untrusted(&symbol)?,
                     trade_sequence: sequence,
                 };
-                lotus_admin::break_trade(&self.config, request, crate::members::SEARCH_TIMEOUT)?
-                    .text
+                lotus_admin::break_trade(&self.config, request, SEARCH_TIMEOUT)?.text
             }
             Action::CrashProcess { node, path, name } => {
                 let found = discover_nodes(&self.config).into_iter().find(|found| found.id == node);

@@ -15,6 +15,7 @@ import { formatCount, formatName, formatTime } from "./format.js";
  * @property {number} session
  * @property {string} order_id
  * @property {number} reference
+ * @property {number} log_index
  * @property {string | null} client_order_id
  * @property {string | null} account
  * @property {string} side
@@ -77,12 +78,12 @@ function createConnectionTable({ connections, unanswered_nodes }) {
  * @param {Search} search
  */
 function createOrderRow(order, search) {
-  const { symbol, session, order_id, reference, side, price, open_quantity } = order;
+  const { symbol, session, order_id, reference, log_index, side, price, open_quantity } = order;
   const name = order.client_order_id ?? order_id;
   const cancelOrder = async () => {
     const question = `Cancel order ${name} of session ${session}: ${side} ${open_quantity} ${symbol} at ${price}?`;
     if (!(await requestConfirmation(question))) return;
-    await executeAction({ type: "cancel_order", symbol, session, order_id, reference });
+    await executeAction({ type: "cancel_order", symbol, session, order_id, reference, log_index });
     await runSearch(search);
   };
   const traceOrder = () =>

@@ -69,7 +69,8 @@ pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport, SpareLabels};
 pub use phase_counts::PhaseCounts;
 pub use protection::{
-    FirmRisk, JobKey, JobOwner, ProtectionCommand, create_wildcard_index, get_wildcard_symbol,
+    FirmRisk, JobKey, JobOwner, OrderTracker, ProtectionCommand, create_wildcard_index,
+    get_wildcard_symbol,
 };
 pub use quotes::QuoteCommand;
 use renames::ChainTarget;

@@ -48,19 +48,12 @@ impl Node {
                 } else if action.get_subject().is_some_and(is_superseded) {
                     result = Err(MarketError::Superseded);
                     return None;
+                } else if matches!(action, OperatorAction::CancelTracedOrder { .. })
+                    && ledger.get_rules_version() < 5
+                {
+                    counts.insert(partition.id, 0);
+                    return None;
                 }
-                let action = match action {
-                    // Earlier rules find the order only if that event has given it its queue position.
-                    OperatorAction::CancelTracedOrder {
-                        symbol,
-                        session,
-                        order_id,
-                        sequence: reference,
-                    } if ledger.get_rules_version() < 5 => {
-                        OperatorAction::CancelListedOrder { symbol, session, order_id, reference }
-                    }
-                    action => action,
-                };
                 let observed_ids = Box::new(observed_ids.clone());
                 Some(Command::Protection(ProtectionCommand::OrderedAction {
                     command_id,

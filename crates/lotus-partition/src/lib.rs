@@ -48,8 +48,8 @@ mod trace;
 pub use applier::Applier;
 pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests};
 pub use history::{
-    ArchivedReplay, ArchivedTrades, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch,
-    TradeState,
+    ArchivedReplay, ArchivedTrades, BreakSearch, ListedOrder, ListedOrderSearch, OpenOrder,
+    OrderQuery, TraceQuery, TraceSearch, TradeState,
 };
 pub use history::{History, HistoryError, HistoryIdentity, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};

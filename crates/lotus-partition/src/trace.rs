@@ -37,8 +37,6 @@ pub struct OrderTrace {
     pub session: SessionId,
     /// Whether it already rested at the start of the replay, so that its first reports are missing.
     pub is_carried: bool,
-    /// Its stable reference at that start, if it then had the searched id.
-    pub carried_reference: Option<Sequence>,
     /// Whether it still rested where a gap in the log begins, so that its last reports are missing.
     pub is_truncated: bool,
     /// The state of a quote, if a mass quote has set it.
@@ -65,16 +63,8 @@ pub enum OrderState {
 
 impl OrderTrace {
     fn new(symbol: Symbol, session: SessionId, is_carried: bool) -> Self {
-        let (carried_reference, quote_state, reports) = Default::default();
-        Self {
-            symbol,
-            session,
-            is_carried,
-            carried_reference,
-            is_truncated: false,
-            quote_state,
-            reports,
-        }
+        let (quote_state, reports) = Default::default();
+        Self { symbol, session, is_carried, is_truncated: false, quote_state, reports }
     }
 
     /// Returns the state after the last report.
@@ -184,9 +174,7 @@ impl Tracer {
     pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
         for book in books.iterate_books() {
             let symbol = book.get_instrument().symbol;
-            for order @ RestingOrder { session, order_id, reference, .. } in
-                book.iterate_live_orders()
-            {
+            for RestingOrder { session, order_id, reference, .. } in book.iterate_live_orders() {
                 if !self.is_in_scope(symbol, session) {
                     continue;
                 }
@@ -198,8 +186,7 @@ impl Tracer {
                     || self.entry
                         == Some((symbol, label.map_or(reference, |label| label.entry_sequence)))
                 {
-                    let mut trace = OrderTrace::new(symbol, session, true);
-                    trace.carried_reference = Some(order.get_stable_reference());
+                    let trace = OrderTrace::new(symbol, session, true);
                     self.traces.insert((self.gap_count, number), trace);
                 }
             }

@@ -219,8 +219,8 @@ pub enum OperatorAction {
         /// The sequence number of the event that gave the order its queue position, apart from refills.
         reference: crate::Sequence,
     },
-    /// From rules version 5: like `CancelOrder`, for the order that a trace has shown, even if it has
-    /// been replaced since. The first attempt only starts to record the session's replaces.
+    /// From rules version 5: like `CancelOrder`, for the order that had `order_id` when a
+    /// `CancelListedOrder` found nothing, however often it has been replaced since.
     CancelTracedOrder {
         /// The instrument.
         symbol: Symbol,
@@ -228,7 +228,7 @@ pub enum OperatorAction {
         session: SessionId,
         /// The order's id after the event `sequence`.
         order_id: OrderId,
-        /// The sequence number of its last report in the trace.
+        /// The instrument's last sequence number at that `CancelListedOrder`.
         sequence: crate::Sequence,
     },
 }

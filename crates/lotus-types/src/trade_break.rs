@@ -143,19 +143,6 @@ pub struct OrderChange {
 }
 
 impl OrderChange {
-    /// Returns the id that the live order `order_id` has after the change, unless that ends it.
-    pub fn follow_order(&self, order_id: OrderId) -> Option<OrderId> {
-        match order_id == self.previous_order_id {
-            true => (self.remaining_quantity.0 > 0 && !self.is_canceled).then_some(self.order_id),
-            false => Some(order_id),
-        }
-    }
-
-    /// Returns whether the order has had `order_id` before or after the change.
-    pub fn names_order(&self, order_id: OrderId) -> bool {
-        [self.previous_order_id, self.order_id].contains(&order_id)
-    }
-
     /// Returns the change that a report of `session` states, if any.
     pub fn from_report(
         session: SessionId,

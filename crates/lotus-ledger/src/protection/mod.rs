@@ -3,6 +3,7 @@
 mod cancel_jobs;
 mod job_conflicts;
 pub(crate) mod limits;
+mod order_tracker;
 mod reference;
 mod status;
 mod sweep;
@@ -12,6 +13,7 @@ pub(super) use cancel_jobs::{CancelJobs, Job, JobKind, JobProgress, JobSteps};
 pub use cancel_jobs::{JobKey, JobOwner};
 pub(super) use job_conflicts::Requesters;
 pub use limits::FirmRisk;
+pub use order_tracker::OrderTracker;
 pub(super) use status::MassStatus;
 pub(super) use sweep::{Requester, Sweep};
 pub(super) use trade_break::BreakState;
@@ -306,6 +308,9 @@ impl Ledger {
                     .map(|index| step.read_book(index, |book| book.get_order(session, order_id)));
                 let order = order.transpose()?.flatten();
                 let is_listed = order.is_some_and(|it| it.get_stable_reference() == reference);
+                if !is_listed && self.rules_version >= 5 {
+                    self.start_order_tracker((symbol, session), step)?;
+                }
                 self.cancel_found_order(
                     (symbol, session),
                     is_listed.then_some(order_id),
@@ -314,8 +319,8 @@ impl Ledger {
                 )?;
             }
             OperatorAction::CancelTracedOrder { symbol, session, order_id, sequence } => {
-                let order_id =
-                    self.find_traced_order((symbol, session), (order_id, sequence), step)?;
+                let tracker = self.take_order_tracker((symbol, session), sequence);
+                let order_id = tracker.and_then(|tracker| tracker.find_current_id(order_id));
                 self.cancel_found_order((symbol, session), order_id, requester, step)?;
             }
             OperatorAction::SetReferencePrice { symbol, price } => {

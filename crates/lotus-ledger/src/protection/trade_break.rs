@@ -1,15 +1,15 @@
 //! Breaks a trade. The ledger keeps no trades, so the command carries what a replay has found.
 //!
 //! If the instrument has had events since that replay, the ledger starts to record what a break
-//! depends on. The next attempt's replay ends within that recording, which completes it. The cancel
-//! of a traced order uses a recording in the same way.
+//! depends on. The next attempt's replay ends within that recording, which completes it. A recording
+//! can hold an [`OrderTracker`] instead, so that ordinary orders pay for only one check.
 
-use super::ProtectionCommand;
+use super::{OrderTracker, ProtectionCommand};
+use crate::versioned::AddedIn;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
-    BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, OrderId,
-    ProtectionEvent, ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, TargetState,
-    Timestamp,
+    BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, ProtectionEvent,
+    ReportKind, ReportLabels, RequestId, Sequence, SessionId, Symbol, TargetState, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -18,6 +18,8 @@ use std::collections::VecDeque;
 const MAX_RECORDING_COUNT: usize = 4;
 const MAX_CHANGE_COUNT: usize = 1024;
 const RECORDING_DURATION_MS: u32 = 10_000;
+/// A search for the listed order must end within this time.
+const TRACKER_DURATION_MS: u32 = 120_000;
 
 /// Bounded state for the breaks that are in progress.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,16 +40,20 @@ impl BreakState {
         sessions: Vec<SessionId>,
         start_sequence: Sequence,
         now: Timestamp,
+        tracker: Option<OrderTracker>,
     ) {
+        let duration_ms =
+            if tracker.is_some() { TRACKER_DURATION_MS } else { RECORDING_DURATION_MS };
         self.recordings.drain(..self.recordings.len().saturating_sub(MAX_RECORDING_COUNT - 1));
         self.recordings.push(Recording {
             symbol,
             trade_sequence,
             start_sequence,
-            end_time: crate::market::add_milliseconds(now, RECORDING_DURATION_MS),
+            end_time: crate::market::add_milliseconds(now, duration_ms),
             last_trade_sequence: Sequence(0),
             sessions,
             changes: VecDeque::new(),
+            tracker,
         });
     }
 }
@@ -56,7 +62,7 @@ impl BreakState {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recording {
     symbol: Symbol,
-    /// 0 if it serves the cancel of a traced order.
+    /// 0 if it has a `tracker`.
     trade_sequence: Sequence,
     start_sequence: Sequence,
     end_time: Timestamp,
@@ -65,10 +71,24 @@ pub(crate) struct Recording {
     sessions: Vec<SessionId>,
     /// Of all orders of `sessions`, because a replace may have renamed one before the start.
     changes: VecDeque<(Sequence, OrderChange)>,
+    /// It gets the reports of `sessions` in place of `changes`.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    tracker: Option<OrderTracker>,
 }
 
 impl Recording {
+    fn find_tracker(&self, (symbol, session): (Symbol, SessionId)) -> Option<&OrderTracker> {
+        self.tracker.as_ref().filter(|_| self.symbol == symbol && self.sessions == [session])
+    }
+
     fn add_report(&mut self, routed: &RoutedReport, rules_version: u16) {
+        if let Some(tracker) = &mut self.tracker {
+            if self.sessions.contains(&routed.session) {
+                tracker.add_report(&routed.report.kind);
+            }
+            return;
+        }
         let (ReportKind::Replaced { sequence, .. }
         | ReportKind::Executed { sequence, .. }
         | ReportKind::Canceled { sequence, .. }) = routed.report.kind
@@ -279,7 +299,8 @@ impl Ledger {
         let recording = recordings.iter().find(|found| (found.symbol, found.trade_sequence) == key);
         let Some(recording) = recording else {
             let sessions = sides.iter().filter(|side| side.is_open()).map(|side| side.session);
-            self.breaks.start_recording(key, sessions.collect(), start_sequence, step.timestamp);
+            let sessions = sessions.collect();
+            self.breaks.start_recording(key, sessions, start_sequence, step.timestamp, None);
             return Ok(false);
         };
         lotus_types::charge_reductions(recording.changes.len() / 8);
@@ -294,35 +315,40 @@ impl Ledger {
         Ok(recording.start_sequence <= *last_sequence)
     }
 
-    /// Returns the id of the live order that had `order_id` after its event `sequence`, if that is
-    /// certain. It makes sure that the session's later changes are recorded.
-    pub(super) fn find_traced_order(
+    /// Starts to follow the ids of the session's orders in the instrument.
+    pub(super) fn start_order_tracker(
         &mut self,
         (symbol, session): (Symbol, SessionId),
-        (order_id, sequence): (OrderId, Sequence),
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<Option<OrderId>, ApplyError> {
-        let Some(instrument) = self.find_instrument(symbol) else { return Ok(None) };
-        let (order, last_sequence) = step.read_book(instrument, |book| {
-            (book.get_order(session, order_id), book.get_last_sequence())
-        })?;
-        let key = (symbol, Sequence(0));
-        let mut recordings = self.breaks.recordings.iter();
-        let Some(Recording { start_sequence, changes, .. }) =
-            recordings.find(|it| (it.symbol, it.trade_sequence) == key && it.sessions == [session])
-        else {
-            self.breaks.start_recording(key, vec![session], last_sequence, step.timestamp);
-            return Ok(None);
-        };
-        lotus_types::charge_reductions(changes.len() / 8);
-        let mut changes = changes.iter().filter(|it| it.0 > sequence).map(|it| &it.1);
-        if *start_sequence <= sequence {
-            return Ok(changes.try_fold(order_id, |id, change| change.follow_order(id)));
+    ) -> Result<(), ApplyError> {
+        if let Some(instrument) = self.find_instrument(symbol) {
+            let sequence = step.read_book(instrument, |book| book.get_last_sequence())?;
+            let (key, tracker) = ((symbol, Sequence(0)), Some(OrderTracker::default()));
+            self.breaks.start_recording(key, vec![session], sequence, step.timestamp, tracker);
         }
-        // A remainder rests with the event after its last fill, at which no other order can have its id.
-        let is_unchanged = !changes.any(|change| change.names_order(order_id))
-            && order.is_some_and(|it| it.get_stable_reference().0 <= sequence.0.saturating_add(1));
-        Ok(is_unchanged.then_some(order_id))
+        Ok(())
+    }
+
+    /// Returns the newest tracker of `owner`, and the instrument's last sequence number at its start.
+    pub fn find_order_tracker(
+        &self,
+        owner: (Symbol, SessionId),
+    ) -> Option<(&OrderTracker, Sequence)> {
+        let mut recordings = self.breaks.recordings.iter().rev();
+        recordings.find_map(|it| Some((it.find_tracker(owner)?, it.start_sequence)))
+    }
+
+    /// Ends the tracker of `owner` that started at `start_sequence`.
+    pub(super) fn take_order_tracker(
+        &mut self,
+        owner: (Symbol, SessionId),
+        start_sequence: Sequence,
+    ) -> Option<OrderTracker> {
+        let is_match = |it: &Recording| {
+            it.find_tracker(owner).is_some() && it.start_sequence == start_sequence
+        };
+        let index = self.breaks.recordings.iter().position(is_match)?;
+        self.breaks.recordings.remove(index).tracker
     }
 
     fn report_break(

@@ -8,13 +8,17 @@ use lotus_types::{LabeledReport, OrderId, OrderNames, Report};
 use serde_json::Value;
 use std::time::{Duration, UNIX_EPOCH};
 
-pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> OrderView {
+pub fn create_order_view(
+    OpenOrder { symbol, order, label }: &OpenOrder,
+    log_index: u64,
+) -> OrderView {
     OrderView {
         symbol: symbol.to_string(),
         firm: order.firm,
         session: order.session,
         order_id: order.order_id.to_string(),
         reference: order.get_stable_reference(),
+        log_index,
         client_order_id: label.map(|label| label.client_order_id.to_string()),
         venue_order_id: label.map(|label| format!("{symbol}-{}", label.entry_sequence)),
         account: label.map(|label| label.account.to_string()).filter(|text| !text.is_empty()),
@@ -89,7 +93,6 @@ pub fn create_trace_view(trace: &OrderTrace) -> TraceView {
             .map(|number| format!("{}-{number}", trace.symbol)),
         state: trace.get_state(),
         is_carried: trace.is_carried,
-        carried_reference: trace.carried_reference,
         events: trace.reports.iter().map(describe_event).collect(),
     }
 }

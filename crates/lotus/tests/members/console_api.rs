@@ -248,8 +248,8 @@ fn cancels_a_listed_order_but_not_a_later_one_with_its_id() {
     let enter_order = |order: &str| {
         venue.run_command(&format!("order new {order} --order-id 1 {RETRIES}"), 0);
         let list = retry_until_ok(|| console.run_search("orders", [""; 3]));
-        let reference = &list["orders"][0]["reference"];
-        json!({ "type": "cancel_order", "symbol": "AAPL", "session": 0, "order_id": "1", "reference": reference })
+        let [reference, log_index] = ["reference", "log_index"].map(|key| &list["orders"][0][key]);
+        json!({ "type": "cancel_order", "symbol": "AAPL", "session": 0, "order_id": "1", "reference": reference, "log_index": log_index })
     };
     let stale_cancel = enter_order("buy AAPL 10 9");
     venue.run_command("admin mass-cancel --all", 0);

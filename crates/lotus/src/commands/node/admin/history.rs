@@ -14,11 +14,11 @@ use lotus_admin::{
 };
 use lotus_node::{Node, SiteRole};
 use lotus_partition::{
-    ArchivedTrades, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
-    TradePage, TradeQuery, TradeSide, TradeState,
+    ArchivedTrades, BreakSearch, History, HistoryError, ListedOrder, ListedOrderSearch, OrderQuery,
+    TraceQuery, TraceSearch, TradePage, TradeQuery, TradeSide, TradeState,
 };
 use lotus_runtime::JobQueue;
-use lotus_types::PartitionId;
+use lotus_types::{OperatorAction, PartitionId};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore, oneshot};
@@ -38,6 +38,7 @@ pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
         .route("/stream/{partition}", post(query_stream))
         .route("/partitions/{partition}/trades", get(get_applied_index).post(query_trades))
         .route("/partitions/{partition}/orders", post(query_orders))
+        .route("/partitions/{partition}/listed-order", post(query_listed_order))
         .route("/partitions/{partition}/traces", post(query_traces))
         .route("/partitions/{partition}/retained-traces", post(query_retained_traces))
         .route("/partitions/{partition}/broken-trades", post(break_trade))
@@ -204,8 +205,27 @@ async fn query_orders(
 ) -> Answer<OrderList> {
     query.max_count = query.max_count.min(MAX_ORDER_COUNT);
     let history = api.capture_history(partition).await?;
+    let log_index = history.get_last_index();
     let (orders, total_count) = api.run_scan(move || history.find_open_orders(query)).await?;
-    Ok(Json(OrderList { orders: orders.iter().map(create_order_view).collect(), total_count }))
+    let orders = orders.iter().map(|order| create_order_view(order, log_index)).collect();
+    Ok(Json(OrderList { orders, total_count }))
+}
+
+/// Answers with the action that cancels `order`, or with null if it has ended.
+async fn query_listed_order(
+    State(api): State<Api>,
+    Path(partition): Path<PartitionId>,
+    Json(order): Json<ListedOrder>,
+) -> Answer<Option<OperatorAction>> {
+    let _permit = TRACE_PERMITS.acquire().await;
+    let mut search = ListedOrderSearch::new(api.capture_history(partition).await?, order);
+    loop {
+        let result;
+        (result, search) = api.run_scan(move || Ok((search.run_step()?, search))).await?;
+        if let Some(action) = result {
+            return Ok(Json(action));
+        }
+    }
 }
 
 async fn query_retained_traces(
