@@ -4,5 +4,10 @@
 - **Symptom.** Both sites had filled up. The primary resumed, and the standby never followed again.
 - **Cause.** A standby that is low on space copies no entry, and took the retention setting only from entries.
 - **Fix.** A following partition takes it from its site's control group, and the command releases the reserves of both sites.
-  **What remains:** a cut of the journal is an entry. A standby site that is low on space and has no closed day or part needs more space, or `rejoin`.
-- **Test.** `frees_a_standby_site_that_copies_no_entries_by_the_new_retention_setting` in crates/lotus-sim/src/tests/sites.rs.
+- **Without a closed day,** the standby site had nothing to remove, because a cut of the journal is an entry too. With `retained_days` at 0, `cut-journal` now first makes each of its partitions that is low on space log
+  the same cut itself. A cut names the number of earlier ones, so the later copy changes nothing, also on a replica of 0.4.0, and both sites count alike. Their parts end at different commands.
+  - A primary site that is low on space does not keep entries for the standby site. So until its own part is removed, that site copies into its reserve, down to the level `full`. If it is further behind than that, and the primary
+    site has removed what it lacks, it needs `rejoin`, as after any such removal.
+  - Rejected: a cut without the operator's command would discard the open day's history unasked. Copying into the reserve at all times would only move the stop to `full`.
+  - Cost: `cut-journal` waits up to 5 s for the leaders of such a site.
+- **Test.** `frees_a_standby_site_without_a_closed_day_by_an_early_cut_and_follows_again` and `frees_a_standby_site_that_copies_no_entries_by_the_new_retention_setting` in crates/lotus-sim/src/tests/sites.rs.

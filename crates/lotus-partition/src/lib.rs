@@ -57,7 +57,7 @@ pub use inspection::Depth;
 pub use leader::intake::LoginCheck;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
 pub use mirror::{
-    MirrorBatch, MirrorCursor, MirrorRefusal, MirrorStatus, StandbyProgress, UnreadBatch,
+    EarlyCut, MirrorBatch, MirrorCursor, MirrorRefusal, MirrorStatus, StandbyProgress, UnreadBatch,
     create_first_mirror_entry,
 };
 pub use publication::{

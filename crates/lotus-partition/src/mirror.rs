@@ -4,9 +4,11 @@
 //! Any replica of the primary site reads a [`MirrorBatch`]. The standby site's leader proposes each
 //! of its entries with the original's position, so the next leader continues from its ledger.
 
+mod early_cut;
 mod progress;
 mod source;
 
+pub use early_cut::EarlyCut;
 pub use progress::StandbyProgress;
 pub(crate) use progress::StandbyReport;
 pub(crate) use source::CommitEvidence;
@@ -61,6 +63,8 @@ pub(crate) struct MirrorProgress {
     error: Option<String>,
     /// The last [`SiteState::refusal`] that was proposed in this term.
     proposed_refusal: Option<Option<Refusal>>,
+    /// The number of cuts before an [`EarlyCut`] of this term that permits copies into the disk's reserve.
+    early_cut_number: Option<u32>,
 }
 
 /// Returns the entry with which a standby site's log continues the backup that ends at that position.
@@ -153,7 +157,7 @@ impl Partition {
     pub fn start_mirror_request(&self, own_id: SiteId) -> Option<MirrorCursor> {
         let applied_index = self.access_ledger(|ledger| ledger.applied_index)?;
         let has_room = self.group.get_last_index() < applied_index + MAX_UNAPPLIED_COUNT
-            && !self.group.is_low_on_space();
+            && (!self.group.is_low_on_space() || self.can_copy_into_reserve());
         let cursor = self.find_cursor(own_id).filter(|_| has_room)?;
         self.borrow_progress()?.request_time = self.system.get_time();
         Some(cursor)

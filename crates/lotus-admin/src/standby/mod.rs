@@ -116,9 +116,13 @@ pub(crate) fn check_other_site_replicas(config: &ClusterConfig, replica_count: u
 }
 
 /// Like [`release_disk_reserves`](crate::release_disk_reserves), for the venue's other site, if that answers.
-pub fn release_other_site_reserves(config: &ClusterConfig) -> Vec<anyhow::Error> {
+/// With `cut_count`, its partitions that are low on space also cut their journals.
+pub fn release_other_site_reserves(
+    config: &ClusterConfig,
+    cut_count: Option<u32>,
+) -> Vec<anyhow::Error> {
     let other = SiteView::fetch(config).and_then(|site| site.fetch_other_site(config));
-    other.map_or(Vec::new(), |other| other.release_disk_reserves(config))
+    other.map_or(Vec::new(), |other| other.release_disk_reserves(config, cut_count))
 }
 
 fn wait_until_primary(config: &ClusterConfig, deadline: Instant) -> Result<SiteView> {

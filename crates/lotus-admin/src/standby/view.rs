@@ -1,17 +1,21 @@
 //! The state of one site, merged from the `GET /site` answers of its nodes.
 
 use super::list_peer_nodes;
+use crate::broadcast::retry_until;
 use crate::{AdminClient, map_concurrently};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
+use lotus_journal::DiskLevel;
 use lotus_ledger::{SiteCommand, SiteId};
 use lotus_node::{PeerNode, SiteChange, SiteRecord, SiteRole, SiteStatus};
-use lotus_partition::MirrorStatus;
+use lotus_partition::{EarlyCut, MirrorStatus};
 use lotus_types::PartitionId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+/// How long a cut of the journal waits for the leaders of a standby site that is low on space.
+const EARLY_CUT_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first cluster version of a release that has [`SiteStatus::copied_versions`].
 const COPY_REPORT_VERSION: u16 = 5;
@@ -259,16 +263,44 @@ impl SiteView {
         Self::create_client(config, self.id, self.addresses[0]).get_json("/layout")
     }
 
-    /// Calls `POST /release-reserve` on each of its nodes whose disk is full. Returns the errors.
-    pub(super) fn release_disk_reserves(&self, config: &ClusterConfig) -> Vec<anyhow::Error> {
+    /// Calls `POST /release-reserve` on each of its nodes whose disk is full. With `cut_count`, it then
+    /// announces an [`EarlyCut`] if any disk is low on space. Returns the errors.
+    pub(super) fn release_disk_reserves(
+        &self,
+        config: &ClusterConfig,
+        cut_count: Option<u32>,
+    ) -> Vec<anyhow::Error> {
         let results = map_concurrently(&self.addresses, |&address| {
             let client = Self::create_client(config, self.id, address).with_timeout(STATUS_TIMEOUT);
-            match client.get_json::<crate::StatusResponse>("/status")?.status.disk.level {
-                lotus_journal::DiskLevel::Full => client.post_json("/release-reserve", &()),
-                _ => Ok(()),
+            let level = client.get_json::<crate::StatusResponse>("/status")?.status.disk.level;
+            if level == DiskLevel::Full {
+                client.post_json::<()>("/release-reserve", &())?;
             }
+            anyhow::Ok((client, level))
         });
-        results.into_iter().filter_map(Result::err).collect()
+        let (mut nodes, mut errors) = (Vec::new(), Vec::new());
+        for result in results {
+            result.map_or_else(|error| errors.push(error), |node| nodes.push(node));
+        }
+        let max_level = nodes.iter().map(|&(_, level)| level).max().unwrap_or_default();
+        if let Some(cut_count) = cut_count.filter(|_| max_level >= DiskLevel::Critical) {
+            let cut = EarlyCut { cut_count, may_use_reserve: max_level < DiskLevel::Full };
+            let mut partitions = BTreeSet::new();
+            // Full disks elect a leader only after the release.
+            let result = retry_until(EARLY_CUT_TIMEOUT, || {
+                let answers = map_concurrently(&nodes, |(client, _)| {
+                    client.post_json::<Vec<PartitionId>>("/site/cut", &cut)
+                });
+                partitions.extend(answers.into_iter().flatten().flatten());
+                ensure!(
+                    partitions.len() >= config.partition_count.into(),
+                    "the other site is low on space, and not all of its partitions have made the cut"
+                );
+                Ok(())
+            });
+            errors.extend(result.err());
+        }
+        errors
     }
 
     /// Tells each node that waits that the other site has not superseded `epoch`. Returns their number.

@@ -11,7 +11,9 @@ use super::{PeerNode, PeerSite, SiteRecord, SiteRole, read_record};
 use crate::Node;
 use lotus_access::{ACTIVATION_KEY, is_mirrored_key};
 use lotus_ledger::SiteId;
-use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, StandbyProgress, UnreadBatch};
+use lotus_partition::{
+    EarlyCut, MirrorBatch, MirrorCursor, MirrorRefusal, StandbyProgress, UnreadBatch,
+};
 use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite, Submission};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId, charge_reductions};
@@ -292,6 +294,12 @@ impl Node {
         let following =
             partitions.filter(|it| it.group.get_serving_term().is_some() && it.is_following_site());
         following.map(|partition| partition.id).collect()
+    }
+
+    /// Proposes `cut` in the partitions of this shard. Returns those that need no repetition.
+    pub fn propose_early_cut(&self, cut: EarlyCut) -> Vec<PartitionId> {
+        let partitions = self.list_partitions().into_iter();
+        partitions.filter(|it| it.propose_early_cut(cut)).map(|it| it.id).collect()
     }
 
     /// Returns the record, unless the site must not copy entries.

@@ -519,38 +519,83 @@ fn retains_a_day_for_the_standby_site_beside_a_replica_that_stopped_before_the_s
     });
 }
 
-#[test]
-fn frees_a_standby_site_that_copies_no_entries_by_the_new_retention_setting() {
-    let adjust_plan = |plan: &mut Plan| {
-        plan.has_archive_directory = true;
-        let (market, protection) = (plan.market.clone(), plan.protection);
-        plan.edited_rules = lotus_options::VenueRules { market, protection, ..Default::default() };
-        plan.edited_rules.retention.retained_day_count = Some(0);
-    };
-    run_sites(adjust_plan, |sites| {
-        end_days(sites, 1..=1)?;
-        sites.sites[0].set_trading(false);
-        sites.run_for(2 * SECOND)?;
-        // The recorded output gives way, so the disks are filled repeatedly.
-        for _ in 0..6 {
-            let Simulation { nodes, plan, .. } = &mut sites.sites[1];
+fn prepare_zero_retention(plan: &mut Plan) {
+    plan.has_archive_directory = true;
+    let (market, protection) = (plan.market.clone(), plan.protection);
+    plan.edited_rules = lotus_options::VenueRules { market, protection, ..Default::default() };
+    plan.edited_rules.retention.retained_day_count = Some(0);
+}
+
+/// Makes the disks of the sites `indexes` critical, which include the standby site.
+fn fill_disks(sites: &mut Sites, indexes: &[usize]) -> Verdict {
+    sites.sites[0].set_trading(false);
+    sites.run_for(2 * SECOND)?;
+    // The recorded output gives way, so the disks are filled repeatedly.
+    for _ in 0..6 {
+        for &index in indexes {
+            let Simulation { nodes, plan, .. } = &mut sites.sites[index];
             let free_bytes = Some(plan.store.disk_reserve_size * 3 / 4);
             nodes.iter_mut().for_each(|node| node.set_free_bytes(free_bytes));
-            sites.run_for(SECOND)?;
         }
-        let status = sites.read_site(1).1.remove(&PARTITION);
-        assert!(
-            status.as_ref().and_then(|it| it.lag_ms).is_none_or(|lag| lag > 1000),
-            "{status:?}"
-        );
+        sites.run_for(SECOND)?;
+    }
+    let status = sites.read_site(1).1.remove(&PARTITION);
+    assert!(status.as_ref().and_then(|it| it.lag_ms).is_none_or(|lag| lag > 1000), "{status:?}");
+    Ok(())
+}
+
+fn wait_for_standby_removal(sites: &mut Sites) -> Verdict {
+    sites.wait_until(|sites| {
+        let start_index = sites.sites[1].open_journals().unwrap().get_start_index(PARTITION);
+        let error = super::retention::get_retention_error(&mut sites.sites[1], 0);
+        (start_index > 1)
+            .then_some(())
+            .ok_or(format!("the standby site removes nothing: {error:?}"))
+    })
+}
+
+#[test]
+fn frees_a_standby_site_that_copies_no_entries_by_the_new_retention_setting() {
+    run_sites(prepare_zero_retention, |sites| {
+        end_days(sites, 1..=1)?;
+        fill_disks(sites, &[1])?;
 
         super::retention::edit_settings(&mut sites.sites[0], 0)?;
 
-        sites.wait_until(|sites| {
-            let start_index = sites.sites[1].open_journals().unwrap().get_start_index(PARTITION);
-            (start_index > 1).then_some(()).ok_or("the standby site keeps day 1".into())
-        })
+        wait_for_standby_removal(sites)
     });
+}
+
+#[test]
+fn frees_a_standby_site_without_a_closed_day_by_an_early_cut_and_follows_again() {
+    // A simulated archive directory is on its node's disk.
+    let adjust_plan = |plan: &mut Plan| {
+        prepare_zero_retention(plan);
+        plan.has_archive_directory = false;
+        plan.edited_rules.retention.discards_unarchived_days = true;
+    };
+    for indexes in [&[1][..], &[0, 1]] {
+        run_sites(adjust_plan, |sites| {
+            sites.run_for(2 * SECOND)?;
+            fill_disks(sites, indexes)?;
+            super::retention::edit_settings(&mut sites.sites[0], 0)?;
+            sites.run_for(SECOND)?;
+
+            let cut = lotus_partition::EarlyCut { cut_count: 0, may_use_reserve: true };
+            let results = (0..sites.sites[1].nodes.len()).filter_map(|host| {
+                let propose_cut = |node: &Node| node.propose_early_cut(cut);
+                call_node(&mut sites.sites[1], (host, Some(PARTITION)), propose_cut)
+            });
+            assert_eq!(Vec::from_iter(results.flatten()), [PARTITION]);
+            let request = MarketRequest::CutJournal { cut_count: 0 };
+            super::trading_day::execute_request(&mut sites.sites[0], request)?;
+
+            wait_for_standby_removal(sites)?;
+            let nodes = sites.sites.iter_mut().flat_map(|site| &mut site.nodes);
+            nodes.for_each(|node| node.set_free_bytes(None));
+            sites.wait_until_synchronized(1)
+        });
+    }
 }
 
 #[test]

@@ -171,6 +171,9 @@ fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
         || statuses.iter().any(|status| status.cut_count < highest_count);
     let cut_count = highest_count - u32::from(is_resumed);
     warn_of_unrecorded_command(command.write_parameters(&cut_count));
+    if settings.retained_days == Some(0) {
+        super::settings::release_other_site_reserves(config, Some(cut_count));
+    }
     let statuses = (target.execute_request(MarketRequest::CutJournal { cut_count }))
         .context("the cut is not confirmed; to complete it, repeat this with the same --dir")?;
     command.confirm_command()?;

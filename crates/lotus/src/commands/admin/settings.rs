@@ -112,8 +112,7 @@ fn change_settings(
             );
         }
         release_disk_reserves(&config)?;
-        let errors = lotus_admin::release_other_site_reserves(&config);
-        crate::output::print_warnings(errors.iter().map(|error| format!("{error:#}")));
+        release_other_site_reserves(&config, None);
     }
     // After a stall, `start_settings` may include a later command, so any change is a conflict.
     let (version, _) = match has_read_stalled {
@@ -152,6 +151,11 @@ pub(super) fn release_disk_reserves(config: &lotus_config::ClusterConfig) -> Res
         eprintln!("warning: {error:#}");
     }
     Ok(())
+}
+
+pub(super) fn release_other_site_reserves(config: &ClusterConfig, cut_count: Option<u32>) {
+    let errors = lotus_admin::release_other_site_reserves(config, cut_count);
+    crate::output::print_warnings(errors.iter().map(|error| format!("{error:#}")));
 }
 
 fn describe_effect(Difference { description, change }: &Difference) -> String {

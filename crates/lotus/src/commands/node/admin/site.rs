@@ -9,7 +9,8 @@ use axum::{Extension, Json, Router};
 use lotus_admin::{list_peer_nodes, merge_nodes};
 use lotus_config::ClusterConfig;
 use lotus_node::{EntryRequest, EntryResponse, Node, RecordRequest, SiteChange, SiteStatus};
-use lotus_partition::{MirrorBatch, MirrorRefusal};
+use lotus_partition::{EarlyCut, MirrorBatch, MirrorRefusal};
+use lotus_types::PartitionId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/site", get(get_status).post(change_site))
         .route("/site/records", post(answer_record_request))
         .route("/site/entries", post(answer_entry_request))
+        .route("/site/cut", post(propose_early_cut))
         .layer(Extension(Arc::new(config.clone())))
 }
 
@@ -56,6 +58,14 @@ pub(super) async fn change_site(
         api.submit_change(change).await?;
     }
     Ok(Json(()))
+}
+
+/// Answers with the partitions that need no repetition.
+async fn propose_early_cut(
+    State(api): State<Api>,
+    Json(cut): Json<EarlyCut>,
+) -> Answer<Vec<PartitionId>> {
+    Ok(Json(api.execute_on_shards(move |_, node| node.propose_early_cut(cut)).await?.concat()))
 }
 
 fn decode_request<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
