@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// How the target of a link starts with which a restore continues another cluster's archive.
+pub(crate) const LINK_PREFIX: &str = "../..";
+
 /// One replica's finished copy of one partition.
 pub(crate) struct JournalCopy {
     pub name: CopyName,
@@ -123,11 +126,16 @@ impl Copies {
     /// Like [`into_journals`](Self::into_journals). A restore can split the archiving of a day, so
     /// the partitions may have different owners. It fails unless there is one cluster that, for
     /// every partition whose history names any cluster, owns the copy or is among those named.
+    /// The copies that a restore has linked are known to be related.
     pub fn into_related_journals(self, directory: &Path) -> Result<ClusterJournals> {
         if self.has_single_owner() {
             return Ok(self.into_journals());
         }
-        let owners = self.finished.iter().map(|copy| (copy.name.partition, copy.cluster_id));
+        let is_linked = |copy: &JournalCopy| {
+            copy.path.read_link().is_ok_and(|target| target.starts_with(LINK_PREFIX))
+        };
+        let unlinked_copies = self.finished.iter().filter(|copy| !is_linked(copy));
+        let owners = unlinked_copies.map(|copy| (copy.name.partition, copy.cluster_id));
         let (owners, journals) = (BTreeMap::from_iter(owners), self.into_journals());
         let mut cluster_ids = Vec::new();
         for (partition, owner) in owners {

@@ -176,10 +176,12 @@ pub fn replace_settings(
 }
 
 impl ClusterConfig {
-    /// Sets [`is_restored`](Self::is_restored) in the cluster file.
+    /// Sets [`is_restored`](Self::is_restored) in the cluster file. The cluster has never started, so
+    /// it also gets the version of this release, whichever has written that file.
     pub fn mark_restored(&self) -> Result<(), ConfigError> {
         let mut document = read_document(&self.path)?;
         document["restored"] = toml_edit::value(true);
+        document["initial_version"] = toml_edit::value(i64::from(lotus_types::MAX_CLUSTER_VERSION));
         write_file(&self.path, document.to_string().as_bytes(), WriteMode::Replace)
     }
 

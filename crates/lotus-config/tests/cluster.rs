@@ -65,6 +65,19 @@ fn loads_what_it_created_with_sixty_thousand_logins() {
 }
 
 #[test]
+fn gives_a_restored_cluster_the_version_of_this_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = create_cluster(directory.path(), &create_reference_data(1)).unwrap().path;
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("initial_version =", "# initial_version =")).unwrap();
+
+    ClusterConfig::load(&path).unwrap().mark_restored().unwrap();
+
+    let actual = ClusterConfig::load(&path).unwrap().initial_version;
+    assert_eq!(actual, lotus_types::MAX_CLUSTER_VERSION);
+}
+
+#[test]
 fn refuses_to_replace_an_existing_cluster() {
     let directory = tempfile::tempdir().unwrap();
     let config = create_cluster(directory.path(), &create_reference_data(1)).unwrap();

@@ -2,7 +2,7 @@
 
 use super::copy_prefixes::{remove_prefixes, write_prefix};
 use super::earlier_copies::ArchivedPeriods;
-use crate::copies::{Copies, JournalCopy};
+use crate::copies::{Copies, JournalCopy, LINK_PREFIX};
 use crate::day_parts::parse_name;
 use anyhow::{Context, Result, anyhow, bail};
 use lotus_config::ClusterConfig;
@@ -188,7 +188,7 @@ fn link_copy(path: &Path, first_index: Option<u64>, directory: &Path) -> Result<
     let (old_directory, parent) = (directory.with_file_name(old_id), directory.join(period));
     create_directory_like(directory, &old_directory)?;
     create_directory_like(&parent, &old_directory)?;
-    Ok(symlink(Path::new("../..").join(relative_path), parent.join(name))?)
+    Ok(symlink(Path::new(LINK_PREFIX).join(relative_path), parent.join(name))?)
 }
 
 /// The nodes must be able to write into `path`, and may run as another user than the restore.

@@ -56,6 +56,22 @@ fn opens_a_day_that_its_partitions_started_in_different_clusters() {
 }
 
 #[test]
+fn opens_a_part_that_a_restore_has_linked_for_only_some_partitions() {
+    let archive = tempfile::tempdir().unwrap();
+    let parts = ["old/part", "new/part"].map(|name| archive.path().join(name));
+    for (part, owner) in parts.iter().zip(0..) {
+        let version = ProtectionCommand::SetReferenceVersion([owner; 16], 1);
+        let commands = vec![Command::StartFormat2, Command::Protection(version)];
+        write_copy(part, &format!("partition-{owner}-of-2-node-0"), owner, commands);
+    }
+    let name = "partition-0-of-2-node-0";
+
+    std::os::unix::fs::symlink(format!("../../old/part/{name}"), parts[1].join(name)).unwrap();
+
+    assert_eq!(open_journal_copies(&parts[1]).err().map(|error| error.to_string()), None);
+}
+
+#[test]
 fn reads_a_day_beside_a_damaged_copy_and_fails_its_verification() {
     let (directory, partition) = (tempfile::tempdir().unwrap(), PartitionId(0));
     let names = [0, 1].map(|node| format!("partition-0-of-1-node-{node}"));
