@@ -88,9 +88,9 @@ pub use restart_lease::{LeaseRequest, PinRequest, RestartLease, run_with_restart
 pub use secrets::{NodeSecrets, SecretReport};
 pub use standby::{
     PromotionOptions, PromotionResult, SiteView, check_other_site_ledgers,
-    check_other_site_version, find_other_directory, list_peer_nodes, promote_site,
-    read_first_site_record, release_other_site_reserves, remove_standby_site, replay_losses,
-    resume_site, switch_over, wait_for_shared_secret, wait_for_standby_copy,
+    check_other_site_version, describe_site_role, find_other_directory, list_peer_nodes,
+    promote_site, read_first_site_record, release_other_site_reserves, remove_standby_site,
+    replay_losses, resume_site, switch_over, wait_for_shared_secret, wait_for_standby_copy,
     wait_for_standby_version,
 };
 pub use status::{

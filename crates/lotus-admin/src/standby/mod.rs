@@ -12,6 +12,7 @@ mod view;
 pub use files::{find_other_directory, list_peer_nodes, read_first_site_record};
 pub(crate) use files::{is_standby_directory, write_site_files};
 pub use losses::replay_losses;
+pub use primary::describe_site_role;
 pub(crate) use primary::{PrimaryCheck, check_primary, confirm_primary, retry_on_primary};
 pub use promotion::{PromotionOptions, PromotionResult, promote_site};
 pub use view::SiteView;
@@ -151,6 +152,7 @@ pub fn switch_over(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
         }
         let other = site.fetch_other_site(config).context("the primary site does not answer")?;
         if other.get_record()?.epoch <= own.epoch {
+            check_successor(config)?;
             let lag_ms = site.find_lag_ms()?;
             ensure!(lag_ms < MAX_LAG_MS, "this site is {lag_ms} ms behind");
             // An earlier switchover may have sealed partitions, if its record was lost since.
@@ -164,6 +166,17 @@ pub fn switch_over(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
          run the command again to wait, or `lotus standby promote` if the other site is lost",
     )?;
     Ok(is_due)
+}
+
+/// Fails if the site of `config` could not trade after a switchover, although its partitions follow.
+fn check_successor(config: &ClusterConfig) -> Result<()> {
+    let status = crate::ClusterStatus::fetch(config, view::STATUS_TIMEOUT);
+    ensure!(status.control.leader.is_some(), "this site's control group has no leader");
+    ensure!(
+        status.iterate_answers().any(|(_, node)| crate::can_accept_logins(node)),
+        "this site has no gateway that would accept logins"
+    );
+    Ok(())
 }
 
 /// Ends the copying of the primary site of `config`. Returns false if it had no standby site.

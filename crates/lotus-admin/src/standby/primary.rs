@@ -9,12 +9,27 @@ use std::time::{Duration, Instant};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns false if the site is known not to be the primary.
-fn may_be_primary(config: &ClusterConfig) -> bool {
+fn fetch_site_role(config: &ClusterConfig) -> Option<SiteRole> {
     let statuses =
         call_all_nodes::<SiteStatus>(config, NODE_TIMEOUT, |client| client.get_json("/site"));
     let records = statuses.into_iter().flatten().filter_map(|(_, status)| status.record);
-    records.max_by_key(|record| record.epoch).is_none_or(|record| record.role == SiteRole::Primary)
+    records.max_by_key(|record| record.epoch).map(|record| record.role)
+}
+
+/// Returns false if the site is known not to be the primary.
+fn may_be_primary(config: &ClusterConfig) -> bool {
+    fetch_site_role(config).is_none_or(|role| role == SiteRole::Primary)
+}
+
+/// Returns how the journal of the site differs from the venue's, unless it may be the primary.
+pub fn describe_site_role(config: &ClusterConfig) -> Option<&'static str> {
+    match fetch_site_role(config)? {
+        SiteRole::Primary => None,
+        SiteRole::Standby => Some("this is the standby site's copy, which may lack later events"),
+        SiteRole::Superseded => Some(
+            "the other site has superseded this one, so its last orders and trades may be void",
+        ),
+    }
 }
 
 /// Like [`confirm_primary`], but delays no urgent command unless the directory names another site. A

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 /// How long a cut of the journal waits for the leaders of a standby site that is low on space.
 const EARLY_CUT_TIMEOUT: Duration = Duration::from_secs(5);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first cluster version of a release that has [`SiteStatus::copied_versions`].
 const COPY_REPORT_VERSION: u16 = 5;
 

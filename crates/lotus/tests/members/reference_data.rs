@@ -556,3 +556,21 @@ fn accepts_only_the_probe_order_in_a_reserved_symbol() {
     });
     assert!(matches!(report.kind, ReportKind::Accepted { .. }), "{report:?}");
 }
+
+#[test]
+fn imports_neither_a_revoked_firm_nor_a_withdrawn_role_from_an_older_export() {
+    let venue = Venue::start();
+    let path = venue.directory.path().join("export.json");
+    let mut export = crate::common::create_command("admin export-reference --dir");
+    let [text, _] = crate::common::capture_output(export.arg(venue.directory.path()), 0);
+    std::fs::write(&path, text).unwrap();
+    venue.run_command("admin revoke-firm 1", 0);
+    venue.run_command("admin set-roles 2 market-data", 0);
+
+    let text = venue.run_command(&format!("admin import-reference {}", path.display()), 0);
+
+    assert!(text.contains("revoked firm 1") && text.contains("session 2 further roles"), "{text}");
+    for session in [1, 2] {
+        venue.run_command(&format!("order new buy AAPL 1 1 --session {session} {RETRIES}"), 1);
+    }
+}

@@ -1,11 +1,11 @@
 //! The subcommands of `lotus admin` that show the members' connections and orders.
 
 use super::Target;
-use crate::output::{print_result, print_trace, run_with_progress};
+use crate::output::{print_result, print_trace, print_warnings, run_with_progress};
 use anyhow::Result;
 use lotus_admin::{
     BreakRequest, BreakSummary, ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, break_trade,
-    cancel_order, fetch_connections, fetch_open_orders, fetch_traces,
+    cancel_order, describe_site_role, fetch_connections, fetch_open_orders, fetch_traces,
 };
 use lotus_partition::{OrderQuery, TraceFilter};
 use lotus_types::{FirmId, Sequence, SessionId, Symbol};
@@ -96,6 +96,7 @@ pub fn run(command: Command) -> Result<()> {
             let list = run_with_progress("Reading the books", || {
                 fetch_open_orders(&config, query, target.timeout)
             })?;
+            print_warnings(describe_site_role(&config).map(str::to_owned));
             print_orders(&list)
         }
         Command::CancelOrder { symbol, order_id, session, target } => {
@@ -122,8 +123,11 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Trace { id, symbol, session, first_day_number, target } => {
             let filter = TraceFilter { id, symbol, session: session.map(SessionId) };
+            let config = target.load_config()?;
+            // It also qualifies the error that the journal has no such order.
+            print_warnings(describe_site_role(&config).map(str::to_owned));
             let (traces, archive_error) = run_with_progress("Replaying the journal", || {
-                fetch_traces(&target.load_config()?, filter, first_day_number, target.timeout)
+                fetch_traces(&config, filter, first_day_number, target.timeout)
             })?;
             if let Some(error) = archive_error {
                 eprintln!(

@@ -259,6 +259,28 @@ pub fn run(command: Command) -> Result<()> {
     apply_changes(&target, base_version, &[change], new_secret, notice)
 }
 
+/// Makes `records` admit no revoked firm and give no existing login a role, because they may be older
+/// than `directory`. Returns a notice for each that it has changed.
+fn keep_withdrawals(records: &mut [ReferenceRecord], directory: &Directory) -> Vec<String> {
+    use ReferenceRecord::{Firm, Login};
+    let keep_withdrawal = |record: &mut ReferenceRecord| {
+        let key = record.get_key();
+        match (record, directory.find_record(key)?) {
+            (Firm(_, new), Firm(_, current)) if current.is_revoked && !new.is_revoked => {
+                new.is_revoked = true;
+                Some(format!("Only `lotus admin restore-firm` admits the revoked {key}."))
+            }
+            (Login(_, new), Login(_, current)) => {
+                let roles = new.permissions.roles.intersect_with(current.permissions.roles);
+                (std::mem::replace(&mut new.permissions.roles, roles) != roles)
+                    .then(|| format!("Only `lotus admin set-roles` gives {key} further roles."))
+            }
+            _ => None,
+        }
+    };
+    records.iter_mut().filter_map(keep_withdrawal).collect()
+}
+
 fn import_reference(target: &Target, file: &Path) -> Result<()> {
     use ReferenceRecord::Login;
     let mut records = read_reference_records(file)?;
@@ -269,13 +291,15 @@ fn import_reference(target: &Target, file: &Path) -> Result<()> {
             if new.firm == current.firm && new.changes_secret_of(current))
     });
     let skipped_keys = Vec::from_iter(skipped_logins.map(|record| record.get_key().to_string()));
-    let notice = (!skipped_keys.is_empty()).then(|| {
+    let mut notices = keep_withdrawals(&mut records, &directory);
+    notices.extend((!skipped_keys.is_empty()).then(|| {
         format!(
             "The file has another secret for {}, which was not imported. Only `lotus admin \
              replace-secret` changes a secret.",
             skipped_keys.join(", ")
         )
-    });
+    }));
+    let notice = (!notices.is_empty()).then(|| notices.join("\n"));
     records.sort_by_cached_key(|record| record.get_key().get_commit_order());
     let changes = Vec::from_iter(records.into_iter().map(ReferenceChange::Import));
     apply_changes(target, Some(base_version), &changes, None, notice)

@@ -263,3 +263,29 @@ fn names_the_promotion_that_a_site_needs_after_a_forced_recovery_has_undone_its_
     sites.kill_site("east");
     assert_eq!(sites.list_trades("east"), [trade]);
 }
+
+#[test]
+fn starts_no_switchover_to_a_site_without_a_gateway_and_qualifies_its_listings() {
+    let sites = Sites::start_primary("--partitions 1");
+    sites.0.run_command("standby create --dir west --from east");
+    let path = sites.0.get_path("west/cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replacen(r#"["matching", "gateway"]"#, r#"["matching"]"#, 2))
+        .unwrap();
+    sites.0.run_command("up --dir west --detach");
+    sites.wait_until_synchronized("west");
+    for command in ["admin orders --dir", "admin trace AAPL-1 --dir"] {
+        let mut command = crate::common::create_command(command);
+        let [_, warning] = crate::common::capture_output(command.arg(sites.0.get_path("west")), 0);
+        assert!(warning.contains("the standby site's copy"), "{warning}");
+    }
+
+    LocalCluster::open(&sites.0.get_path("west")).unwrap().kill_nodes(&[2]).unwrap();
+
+    retry_until_ok(|| {
+        let mut command = crate::common::create_command("standby switchover --timeout 2s --dir");
+        let [_, error] = crate::common::capture_output(command.arg(sites.0.get_path("west")), 1);
+        error.contains("no gateway").then_some(()).ok_or(error)
+    });
+    sites.buy_share("east", 1);
+}
