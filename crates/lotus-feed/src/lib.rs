@@ -73,9 +73,13 @@ impl FeedServer {
         let (options, FeedFlags { signal, has_slow_job }) =
             (links[0].options.clone(), links[0].flags.clone());
         parent.get_system().get_network().set_traffic_meter(links[0].traffic_meter.clone());
-        let split_link = |FeedLink { items, reports, interests, requests, sources, .. }| {
-            (ShardQueues { items, reports, interests, is_disk_hung: false }, (requests, sources))
-        };
+        let split_link =
+            |FeedLink { items, reports, interests, backlogs, requests, sources, .. }| {
+                (
+                    ShardQueues { items, reports, interests, backlogs, is_disk_hung: false },
+                    (requests, sources),
+                )
+            };
         let (queues, (requests, sources)) = links.into_iter().map(split_link).unzip();
         let supervisor = parent.start_supervisor("feed", SupervisorOptions::default());
         let (system, with_class) = (parent.get_system(), ProcessOptions::with_class);

@@ -4,8 +4,9 @@
 //! so its cost does not depend on the number or the behavior of the subscribers.
 
 use crate::MoldOptions;
-use crate::mold::select_senders;
+use crate::mold::{PeerBacklogs, announce_backlog, select_senders};
 use lotus_access::{LoginTable, Logins};
+use lotus_frames::LineBacklog;
 use lotus_options::VenueOptions;
 use lotus_partition::{
     CopySearch, FeedConsumer, FeedQueue, FeedSignal, History, Interests, Partitions, SearchResult,
@@ -64,6 +65,8 @@ pub(crate) struct ReplicaReport {
     pub is_current: bool,
     /// Whether this node sends MoldUDP64 line A, and line B.
     pub own_lines: [bool; 2],
+    /// Where another node has left those lines behind, in the native encoding and in ITCH.
+    pub peer_backlogs: [Option<(u64, u32)>; 2],
 }
 
 /// The scheduler's state at one time.
@@ -120,6 +123,7 @@ pub struct FeedLink {
     pub(crate) items: FeedConsumer,
     pub(crate) reports: Consumer<NodeReport>,
     pub(crate) interests: Producer<Arc<Interests>>,
+    pub(crate) backlogs: Producer<(PartitionId, LineBacklog)>,
     pub(crate) requests: Producer<CaptureRequest>,
     pub(crate) sources: Consumer<(u64, Source)>,
     pub(crate) traffic_meter: lotus_runtime::TrafficMeter,
@@ -128,6 +132,7 @@ pub struct FeedLink {
 struct Queues {
     reports: Producer<NodeReport>,
     interests: Consumer<Arc<Interests>>,
+    backlogs: Consumer<(PartitionId, LineBacklog)>,
     requests: Consumer<CaptureRequest>,
     sources: Producer<(u64, Source)>,
     current_interests: Arc<Interests>,
@@ -150,6 +155,7 @@ pub struct FeedPublisher {
     queues: RefCell<Queues>,
     redirection: RefCell<Arc<[SocketAddr]>>,
     is_site_confirmed: Cell<bool>,
+    peer_backlogs: RefCell<PeerBacklogs>,
 }
 
 impl FeedPublisher {
@@ -168,12 +174,15 @@ impl FeedPublisher {
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
         let (requests, sources) =
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
+        // Each check of the lines adds at most one for each encoding of each channel.
+        let backlogs = RingBuffer::new(2 * usize::from(options.partition_count));
         let link = FeedLink {
             options,
             flags,
             items,
             reports: reports.1,
             interests: interests.0,
+            backlogs: backlogs.0,
             requests: requests.0,
             sources: sources.1,
             traffic_meter: parent.get_system().get_network().get_traffic_meter(),
@@ -181,6 +190,7 @@ impl FeedPublisher {
         let queues = RefCell::new(Queues {
             reports: reports.0,
             interests: interests.1,
+            backlogs: backlogs.1,
             requests: requests.1,
             sources: sources.0,
             current_interests: Arc::default(),
@@ -202,6 +212,7 @@ impl FeedPublisher {
             queues,
             redirection,
             is_site_confirmed: Cell::new(true),
+            peer_backlogs: RefCell::default(),
         });
         let shared = publisher.clone();
         parent.start_child(&address, Restart::Permanent, move || PublisherProcess(shared.clone()));
@@ -219,12 +230,25 @@ impl FeedPublisher {
         self.is_site_confirmed.set(is_confirmed);
     }
 
+    /// Records what another node has announced about its MoldUDP64 lines of `partition`.
+    pub fn handle_line_backlog(&self, partition: PartitionId, backlog: LineBacklog) {
+        self.peer_backlogs.borrow_mut().record_backlog(partition, backlog, self.system.get_time());
+    }
+
     /// Sends the feed thread the current logins, placement and state of the replicas.
     pub fn send_report(&self) {
         let (queues, peers) = (&mut *self.queues.borrow_mut(), &self.peers);
         while let Ok(interests) = queues.interests.pop() {
             queues.current_interests = interests;
         }
+        while let Ok((id, backlog)) = queues.backlogs.pop() {
+            self.partitions.find_partition(id).inspect(|it| announce_backlog(peers, it, backlog));
+            if backlog.start.is_none() {
+                // That also ends the backlog which this node has continued.
+                self.handle_line_backlog(id, backlog);
+            }
+        }
+        let (backlogs, time) = (self.peer_backlogs.borrow(), self.system.get_time());
         let replicas = Vec::from_iter(self.partitions.list_partitions().iter().map(|partition| {
             // Not the target voters: a replica that is still being built has nothing to send.
             let senders = select_senders(
@@ -235,13 +259,15 @@ impl FeedPublisher {
                         && !peers.can_publish(node, GroupId(partition.id.0))
                 },
             );
+            let own_lines = senders.map(|sender| sender == Some(peers.get_local_node()));
             ReplicaReport {
                 partition: partition.id,
                 is_current: partition.update_publication(&queues.current_interests)
                     && partition.is_current()
                     && !partition.is_following_site()
                     && self.is_site_confirmed.get(),
-                own_lines: senders.map(|sender| sender == Some(peers.get_local_node())),
+                own_lines,
+                peer_backlogs: backlogs.find_starts(partition.id, own_lines, time),
             }
         }));
         let has_changed = replicas != queues.reported_replicas;
@@ -249,7 +275,7 @@ impl FeedPublisher {
         let layout = self.control.get_layout();
         let groups = layout.placement.iterate_groups();
         let leaders = groups.map(|group| Some(peers.get_leader(group)?.0)).collect();
-        let (time, redirection) = (self.system.get_time(), self.redirection.borrow().clone());
+        let redirection = self.redirection.borrow().clone();
         let may_accept_logins = self.is_site_confirmed.get() || !redirection.is_empty();
         let logins = self.logins.get_current_table().filter(|_| may_accept_logins);
         if let Some(deadlines) = &mut queues.line_deadlines {

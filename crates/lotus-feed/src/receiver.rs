@@ -7,6 +7,7 @@
 use crate::FeedServer;
 use crate::fan_out::FanOut;
 use crate::link::{NodeReport, REPORT_INTERVAL};
+use lotus_frames::LineBacklog;
 use lotus_partition::{FeedConsumer, Interests};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_types::{FirmId, PartitionId};
@@ -43,6 +44,7 @@ pub(crate) struct ShardQueues {
     pub items: FeedConsumer,
     pub reports: Consumer<NodeReport>,
     pub interests: Producer<Arc<Interests>>,
+    pub backlogs: Producer<(PartitionId, LineBacklog)>,
     /// From its latest report.
     pub is_disk_hung: bool,
 }
@@ -106,6 +108,13 @@ impl FeedServer {
         self.signal.set_watched(partition, true);
         self.inbox.borrow_mut().poll_end_time = self.system.get_time() + POLL_DURATION;
         self.receiver.wake();
+    }
+
+    /// Passes `backlog` to the scheduler for the other voters. Returns false if its queue is full.
+    pub(crate) fn send_backlog(&self, partition: PartitionId, backlog: LineBacklog) -> bool {
+        let queues =
+            &mut self.inbox.borrow_mut().shards[self.layout.get_partition_shard(partition)];
+        queues.backlogs.push((partition, backlog)).is_ok()
     }
 
     pub(crate) fn acquire_lease(&self, topic: Topic) -> Lease {

@@ -33,6 +33,7 @@ impl Fixture {
         let (_, items) = FeedQueue::new(1, flags.signal.clone());
         let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
         let link = FeedLink {
+            backlogs: rtrb::RingBuffer::new(1).0,
             options: FeedOptions {
                 address_book: lotus_access::AddressBook {
                     configured_nodes: Vec::new(),

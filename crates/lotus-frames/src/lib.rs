@@ -80,6 +80,20 @@ pub enum FrameHeader {
     DigestQuery(PartitionId, OutputDigest),
     /// The digest of a query, and the answer. Nothing follows.
     DigestVote(PartitionId, OutputDigest, DigestVote),
+    /// From the sender of a MoldUDP64 line to the other voters. Nothing follows. It is sent from
+    /// cluster version 5 on.
+    LineBacklog(PartitionId, LineBacklog),
+}
+
+/// What the sender of some MoldUDP64 lines of a channel has yet to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineBacklog {
+    /// Whether the lines carry ITCH, and not the native encoding.
+    pub is_itch: bool,
+    /// Whether it concerns line A, and line B.
+    pub lines: [bool; 2],
+    /// The position of the first unsent message, and the day of its session. `None` ends a backlog.
+    pub start: Option<(u64, u32)>,
 }
 
 /// A voter's answer to a [`FrameHeader::DigestQuery`].

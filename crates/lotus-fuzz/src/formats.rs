@@ -71,6 +71,7 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         | FrameHeader::OutputDigest(..)
         | FrameHeader::DigestQuery(..)
         | FrameHeader::DigestVote(..)
+        | FrameHeader::LineBacklog(..)
         | FrameHeader::SiteConfirmation(_)) => postcard::to_stdvec(&header),
     }
 }

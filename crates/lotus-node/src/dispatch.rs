@@ -36,6 +36,7 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
             | FrameHeader::DigestVote(partition, ..)
             | FrameHeader::PeerReplay(partition)
             | FrameHeader::Credit(partition)
+            | FrameHeader::LineBacklog(partition, _)
             | FrameHeader::RetentionReport(partition),
         ) => 1 << layout.get_partition_shard(partition),
         Ok(FrameHeader::SiteConfirmation(_)) => 1,
@@ -49,6 +50,7 @@ pub(crate) struct Dispatcher {
     pub partitions: Partitions,
     pub gateway: Option<Rc<Gateway>>,
     pub presence: Option<Address<Presence>>,
+    pub feed_publisher: Option<Rc<lotus_feed::FeedPublisher>>,
     pub reference: Rc<Reference>,
     pub group: Arc<ShardGroup>,
 }
@@ -132,6 +134,10 @@ impl Dispatcher {
                 let partition = self.partitions.find_partition(partition)?;
                 Ok(postcard::from_bytes(body)
                     .map(|message| partition.handle_credit_message(message)))
+            }
+            FrameHeader::LineBacklog(partition, backlog) => {
+                self.feed_publisher.as_ref()?.handle_line_backlog(partition, backlog);
+                Ok(Ok(()))
             }
             FrameHeader::SiteConfirmation(epoch) => {
                 self.group.confirmation.confirm_epoch(epoch);

@@ -268,6 +268,7 @@ fn start_roles(
         partitions,
         gateway,
         presence,
+        feed_publisher: feed_publisher.clone(),
         reference: reference.clone(),
         group: group.clone(),
     });

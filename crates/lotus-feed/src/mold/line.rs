@@ -1,8 +1,8 @@
 //! Sends one encoding of one channel on the lines that are assigned to this node.
 //!
-//! Replicas do not coordinate. All would send the same messages, so two senders on a line only
-//! cause duplicates, and receivers fill what a change of sender omits from the other line or by
-//! re-request.
+//! All replicas would send the same messages, so two senders on a line only cause duplicates. A new
+//! sender continues its predecessor's [backlog](super::backlogs). Without one it starts at the present,
+//! and receivers fill the time of the takeover from the other line or by re-request.
 
 use super::Endpoint;
 use crate::cursor::{Cursor, Session, Wait};
@@ -71,6 +71,12 @@ pub(super) fn encode_session_end(session: &Session) -> Vec<u8> {
 pub(super) struct LineSender {
     /// Empty while both lines are assigned to other nodes.
     pub destinations: Vec<SocketAddr>,
+    /// The position and the day at which another node has left these lines behind.
+    pub peer_backlog: Option<(u64, u32)>,
+    /// Whether the other voters may take these lines to be behind.
+    pub has_announced_backlog: bool,
+    /// Where it started to send. Earlier messages were up to other nodes.
+    first_position: u64,
     cursor: Cursor,
     /// The session that contains the position of `cursor`, or 0 before it has one.
     day: u32,
@@ -87,6 +93,9 @@ impl LineSender {
     pub fn new(cursor: Cursor) -> Self {
         Self {
             destinations: Vec::new(),
+            peer_backlog: None,
+            has_announced_backlog: false,
+            first_position: 0,
             cursor,
             day: 0,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL,
@@ -110,10 +119,12 @@ impl LineSender {
         }
         if self.destinations.is_empty() || self.day == 0 {
             self.skip_backlog(now);
+            self.first_position = self.cursor.position;
         }
         if self.destinations.is_empty() || !is_current {
             return Time::MAX;
         }
+        self.adopt_peer_backlog();
         if now < self.session_end.1 {
             if now >= self.next_heartbeat_time {
                 self.next_heartbeat_time = now + SESSION_END_INTERVAL;
@@ -160,6 +171,29 @@ impl LineSender {
         }
     }
 
+    /// Goes back to the messages that neither a previous sender nor this one has sent.
+    fn adopt_peer_backlog(&mut self) {
+        if let Some((position, day)) = self.peer_backlog.filter(|it| it.0 < self.first_position)
+            && self.cursor.find_session(day).is_some_and(|it| it.positions.start <= position)
+        {
+            if day != self.day {
+                // The end of that session must follow its messages.
+                self.session_end.1 = Time::ZERO;
+            }
+            self.cursor.release_task();
+            (self.cursor.position, self.first_position, self.day) = (position, position, day);
+            self.has_announced_backlog = true;
+        }
+    }
+
+    /// Returns `None` unless it sends. Otherwise returns its position and day if it is behind.
+    pub fn find_backlog(&self) -> Option<Option<(u64, u32)>> {
+        let is_sending = !self.destinations.is_empty() && self.cursor.channel.is_current();
+        let session = self.cursor.find_session(0).filter(|_| is_sending && self.day > 0)?;
+        let position = self.cursor.position;
+        Some((position < session.live_position).then_some((position, self.day)))
+    }
+
     fn end_session(&mut self, session: &Session, now: Time) {
         self.session_end = (encode_session_end(session), now + SESSION_END_DURATION);
         self.next_heartbeat_time = now;
@@ -204,8 +238,12 @@ mod tests {
         let channel = &server.channels[0];
         let numbering = Numbering { next_number: 100, ..Numbering::default() };
         channel.apply_item(FeedItem::Numbering(numbering), &mut Vec::new());
-        let report =
-            ReplicaReport { partition: channel.id, is_current: true, own_lines: [true; 2] };
+        let report = ReplicaReport {
+            partition: channel.id,
+            is_current: true,
+            own_lines: [true; 2],
+            peer_backlogs: [None; 2],
+        };
         channel.report.set(Some((report, server.system.get_time())));
         let socket = server.system.get_network().bind_datagram_socket(address, 0, Waker::noop());
         let mut endpoint = Endpoint { socket, buffer: Vec::new(), waker: Waker::noop() };

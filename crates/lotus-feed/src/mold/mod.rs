@@ -2,16 +2,19 @@
 //!
 //! Both use one socket, so a receiver can address a re-request to the source of any packet.
 
+mod backlogs;
 mod line;
 mod rate_limit;
 mod rerequest;
 
+pub(crate) use backlogs::{PeerBacklogs, announce_backlog};
 pub(crate) use line::select_senders;
 
 use super::FeedServer;
 use super::cursor::Cursor;
 use ipnet::IpNet;
 use line::LineSender;
+use lotus_frames::LineBacklog;
 use lotus_itch::Content;
 use lotus_runtime::{Context, DatagramSocket, Outcome, Process, Time, Waker};
 use lotus_types::PartitionId;
@@ -98,6 +101,7 @@ impl MoldServer {
                                 .bypass_pacing(),
                         )
                     });
+                sender.peer_backlog = report.peer_backlogs[usize::from(encoding == Content::Itch)];
                 sender.destinations.clear();
                 let own_lines = lines.iter().zip(report.own_lines).filter(|&(_, is_own)| is_own);
                 sender.destinations.extend(
@@ -106,6 +110,20 @@ impl MoldServer {
                     }),
                 );
                 self.senders.insert((channel.id, encoding), sender);
+            }
+        }
+    }
+
+    /// Tells the other voters which of this node's lines are behind, and which no longer are.
+    fn announce_backlogs(&mut self) {
+        for (&(partition, content), sender) in &mut self.senders {
+            let report = self.server.channels[usize::from(partition.0)].report.get();
+            if let Some(((report, _), start)) = report.zip(sender.find_backlog())
+                && (start.is_some() || sender.has_announced_backlog)
+                && let (is_itch, lines) = (content == Content::Itch, report.own_lines)
+                && self.server.send_backlog(partition, LineBacklog { is_itch, lines, start })
+            {
+                sender.has_announced_backlog = start.is_some();
             }
         }
     }
@@ -120,7 +138,8 @@ impl Process for MoldServer {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
-        if now >= self.next_assignment_time {
+        let is_assignment_due = now >= self.next_assignment_time;
+        if is_assignment_due {
             self.next_assignment_time = now + ASSIGNMENT_INTERVAL;
             self.assign_lines(&context.get_waker());
         }
@@ -149,6 +168,9 @@ impl Process for MoldServer {
             if count == REREQUESTS_PER_ACTIVATION {
                 deadline = now;
             }
+        }
+        if is_assignment_due {
+            self.announce_backlogs();
         }
         // A timer in the past fires in the next turn, after the socket was served.
         context.set_timer(deadline);

@@ -71,6 +71,28 @@ fn takes_over_the_lines_of_replicas_whose_feed_threads_are_stalled() {
     });
 }
 
+/// The start of a day waits behind the repetitions of the previous session's end.
+#[test]
+fn continues_the_backlog_of_a_line_whose_sender_changes() {
+    for stall_duration in [3 * SECOND, 3 * SECOND / 2] {
+        run_with_loss(0, |simulation, Roles { successor, third, .. }| {
+            simulation.run_for(SECOND)?;
+            execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+            simulation.run_for(SECOND / 5)?;
+            let (initial_count, resume_time) =
+                (count_requests(simulation), simulation.now + stall_duration);
+
+            for node in [successor, third] {
+                simulation.nodes[node].stall_feed(resume_time);
+            }
+
+            simulation.run_for(5 * SECOND)?;
+            assert_eq!(count_requests(simulation), initial_count, "a line has omitted messages");
+            execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
+        });
+    }
+}
+
 #[test]
 fn announces_no_end_of_a_session_that_a_returning_replica_has_missed() {
     let count_ends =
