@@ -3,8 +3,11 @@
 //! An outcome must depend only on the log, and no command may panic or work without a bound.
 //! `LOTUS_PROPERTY_SEEDS=FIRST..END` selects other seeds than the fixed ones.
 
+#[path = "../released_logs/digests.rs"]
+mod digests;
 mod generator;
 mod invariants;
+mod log_writer;
 mod output;
 mod runner;
 mod shrinker;

@@ -74,6 +74,8 @@ pub struct Runner {
     capture: Option<(Box<Ledger>, Vec<u8>)>,
     /// The primary's output for the last entry.
     pub output: Output,
+    /// The data of every entry so far.
+    pub entries: Vec<Vec<u8>>,
     invariants: Invariants,
 }
 
@@ -108,8 +110,8 @@ impl Runner {
     pub fn new() -> Self {
         let (mut primary, twin) = (Replay::new(1), Replay::new(2));
         primary.ledger.itch.start_recording(CHANNEL, 0..u64::MAX);
-        let (output, invariants) = Default::default();
-        Self { primary, twin, capture: None, output, invariants }
+        let (output, entries, invariants) = Default::default();
+        Self { primary, twin, capture: None, output, entries, invariants }
     }
 
     pub fn run_step(&mut self, step: &Step) -> Result<(), Failure> {
@@ -155,6 +157,7 @@ impl Runner {
                 }))?;
             }
         }
+        self.entries.push(data.clone());
         self.output = apply_entry(&mut self.primary, &data, slice_length)?;
         self.primary.ledger.itch.clear_messages();
         let (output, twin_output) =

@@ -8,9 +8,9 @@ mod digests;
 use digests::{RecordedLog, apply_entry};
 use lotus_ledger::Replay;
 
-fn decode_logs() -> Vec<RecordedLog> {
-    let bytes =
-        lz4_flex::block::decompress_size_prepended(include_bytes!("version-4.lz4")).unwrap();
+fn decode_logs(rules_version: u16) -> Vec<RecordedLog> {
+    let file = std::fs::read(format!("tests/released_logs/version-{rules_version}.lz4")).unwrap();
+    let bytes = lz4_flex::block::decompress_size_prepended(&file).unwrap();
     postcard::from_bytes(&bytes).unwrap()
 }
 
@@ -24,9 +24,8 @@ fn find_difference(log: &RecordedLog) -> Option<String> {
     })
 }
 
-#[test]
-fn replays_the_logs_of_version_4_unchanged() {
-    let logs = decode_logs();
+fn check_logs(rules_version: u16) {
+    let logs = decode_logs(rules_version);
 
     let differences = Vec::from_iter(logs.iter().filter_map(find_difference));
 
@@ -35,8 +34,13 @@ fn replays_the_logs_of_version_4_unchanged() {
 }
 
 #[test]
+fn replays_the_logs_of_version_4_unchanged() {
+    check_logs(4);
+}
+
+#[test]
 fn detects_an_entry_with_another_outcome() {
-    let mut log = decode_logs().into_iter().max_by_key(|log| log.entries.len()).unwrap();
+    let mut log = decode_logs(4).into_iter().max_by_key(|log| log.entries.len()).unwrap();
     let entry_count = log.entries.len();
 
     log.entries[entry_count / 2..].iter_mut().for_each(|(data, _)| data.clear());

@@ -572,10 +572,19 @@ impl Generator {
             }
             22 => {
                 let order_id = OrderId(self.draw_below(5));
-                self.queue_action(
-                    ledger,
-                    OperatorAction::CancelOrder { symbol, session, order_id },
-                );
+                let reference = Sequence(self.draw_below(8));
+                let action = match ledger.find_order_tracker((symbol, session)) {
+                    Some((_, sequence)) => {
+                        OperatorAction::CancelTracedOrder { symbol, session, order_id, sequence }
+                    }
+                    None if reference.0 > 3 => {
+                        OperatorAction::CancelOrder { symbol, session, order_id }
+                    }
+                    None => {
+                        OperatorAction::CancelListedOrder { symbol, session, order_id, reference }
+                    }
+                };
+                self.queue_action(ledger, action);
             }
             23 => {
                 let limits = self.draw_limits();

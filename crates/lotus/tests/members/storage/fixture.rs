@@ -5,9 +5,9 @@ use super::fixture_writer::write_fixture;
 use crate::common::{capture_output, create_command, run_lotus};
 use crate::venue::*;
 use lotus_admin::{LocalCluster, reserve_addresses};
-use lotus_journal::format::FORMAT_VERSION;
 use lotus_protocol::ServerMessage;
 use lotus_testing::{get_repository_path, list_files, run_tool};
+use lotus_types::{MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION};
 use serde_json::Value;
 use std::fs;
 use std::path::Path;
@@ -159,18 +159,18 @@ fn check_fixture(path: &Path) {
 #[test]
 fn opens_the_stored_fixture_of_every_format_version() {
     let paths = list_files(&get_repository_path(FIXTURE_DIRECTORY));
-    assert!(paths.len() + 1 >= usize::from(FORMAT_VERSION), "each earlier version needs a fixture");
+    assert!(paths.len() >= MIN_CLUSTER_VERSION.into(), "each earlier version needs a fixture");
     paths.iter().for_each(|path| check_fixture(path));
 }
 
-/// With `LOTUS_WRITE_FIXTURE` set, this also stores the fixture of the present format version.
+/// With `LOTUS_WRITE_FIXTURE` set, this also stores the fixture of the present cluster version.
 #[test]
 fn writes_a_fixture_that_this_build_opens() {
     let file = tempfile::NamedTempFile::new().unwrap();
     write_fixture(file.path());
     check_fixture(file.path());
     if std::env::var_os("LOTUS_WRITE_FIXTURE").is_some() {
-        let path = format!("{FIXTURE_DIRECTORY}/format-{FORMAT_VERSION}.tar.gz");
+        let path = format!("{FIXTURE_DIRECTORY}/version-{MAX_CLUSTER_VERSION}.tar.gz");
         fs::write(get_repository_path(&path), fs::read(&file).unwrap()).unwrap();
     }
 }

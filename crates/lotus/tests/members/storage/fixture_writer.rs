@@ -16,7 +16,7 @@ use std::path::Path;
 use std::process::Command;
 
 /// Replaces every secret in the fixture.
-const TEST_SECRET: Secret = Secret(*b"public test secret, never use it");
+pub const TEST_SECRET: Secret = Secret(*b"public test secret, never use it");
 
 /// A session with login epoch 1. The client library would use the present time, and could then not
 /// log in again on a machine whose clock is more than a day behind.
@@ -187,7 +187,13 @@ pub fn write_fixture(path: &Path) {
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
 
     ["peer.secret", "admin.secret"].into_iter().for_each(write_test_secret);
+    pack_cluster(directory, path, &[]);
+}
+
+/// Writes the stopped cluster in `directory` to `path`, without the files that match `excluded_patterns`.
+pub fn pack_cluster(directory: &Path, path: &Path, excluded_patterns: &[&str]) {
     let mut command = Command::new("tar");
-    command.args(["--exclude=node.log", "--exclude=node.pid", "--numeric-owner", "-czf"]);
-    run_tool(command.arg(path).arg("-C").arg(directory).arg("."));
+    let patterns = ["node.log", "node.pid"].iter().chain(excluded_patterns);
+    command.args(patterns.map(|pattern| format!("--exclude={pattern}")));
+    run_tool(command.args(["--numeric-owner", "-czf"]).arg(path).arg("-C").arg(directory).arg("."));
 }

@@ -4,6 +4,7 @@ mod backup;
 mod copies;
 mod fixture;
 mod fixture_writer;
+mod history_writer;
 mod repair;
 mod system_calls;
 mod upgrade;

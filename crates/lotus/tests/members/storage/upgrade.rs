@@ -12,7 +12,7 @@ use std::path::Path;
 /// `journal/format-3.md` lists what its log contains.
 const FIXTURE_PATH: &str = "crates/lotus/tests/histories/format-2.tar.gz";
 
-fn extract_cluster(path: &str) -> tempfile::TempDir {
+pub(super) fn extract_cluster(path: &str) -> tempfile::TempDir {
     let directory = extract_fixture(&get_repository_path(path));
     assign_free_ports(&directory.path().join("cluster.toml"));
     directory
