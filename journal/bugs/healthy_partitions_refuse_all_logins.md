@@ -24,3 +24,24 @@ Verdict: holds in part.
 
 - If the survivors lack the control group's quorum, it holds. The silent side may have revoked the secret, and a cut-off node must send such a connection no reports, so the refusal is the safe answer.
 - If they have that quorum, no revocation can exist elsewhere. The only conflict is then with `Move`, and the rejected design resolves it: accept a session that returns after a `Move`. That is now the second fix.
+
+## Proof for the rest
+
+Nine nodes; the survivors hold a partition and no quorum of the control group. A session presents its secret to one of them.
+
+| Run | The other six nodes | The login must be |
+|---|---|---|
+| A | are dead | accepted, because the healthy partitions must trade |
+| B | are cut off, and have committed `revoke-login` of that session | refused, because [a cut-off node sends no reports until it has the changes that it has missed](../../docs/concepts/guarantees.md) |
+
+In both runs the survivors have the same disks, get no message from the others, and get the same bytes from the member. `commits_a_revocation_unseen_by_a_minority_without_the_control_quorum` is run B.
+A node that starts in a minority has the two runs of the second fix.
+
+Attempts to refute it:
+
+- **The command of run B is unconfirmed,** because it waits for every partition. So a survivor could exclude every *confirmed* revocation from its partition's ledger. But the change is committed, the command says so,
+  and it is the operator's only means against a stolen secret during a cut. The thief would keep trading at the cut-off gateways. Two replicas behind a cut are also a far commoner fault than six dead nodes of nine.
+- **A side with exactly half of the partitions does accept that login,** although the other half may have the control quorum. That is the first fix's price, and [the manual](../../docs/operators/reference-data.md) states it
+  for a partition that trades while cut off. Extending it to every minority would remove this bug only by making that exception the rule.
+- **A lease from the control group** would let a minority accept logins until it ends, and a revocation would wait for that. The dead nodes of run A renew no lease, so the refusal only starts later.
+- **A revocation that needs every partition before it commits** makes run B impossible, but then no secret can be revoked while one partition is down.

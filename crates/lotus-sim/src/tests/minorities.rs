@@ -5,10 +5,12 @@ use super::scenarios::create_kill;
 use super::trading_day::outages::{list_other_nodes, list_voters};
 use crate::fault::{Fault, list_two_way_links};
 use crate::network::{Service, get_address};
+use crate::plan::SECRET;
 use crate::random::SECOND;
 use crate::simulation::{Simulation, Verdict};
+use lotus_access::{ReferenceChange, SecretHashes};
 use lotus_transport::GroupId;
-use lotus_types::PartitionId;
+use lotus_types::{FirmId, PartitionId, SessionId};
 
 /// The nodes 0 to 2 hold it, and three of the control group's five votes.
 const CONTROL_PARTITION: PartitionId = PartitionId(0);
@@ -56,6 +58,33 @@ fn trades_when_most_nodes_stop_only_if_the_others_have_the_control_quorum() {
             Ok(())
         });
     }
+}
+
+/// The minority sees no more of this run than of one in which the other nodes are dead.
+#[test]
+fn commits_a_revocation_unseen_by_a_minority_without_the_control_quorum() {
+    run_minority(REMOTE_PARTITION, |simulation, minority, others| {
+        let get_version = |simulation: &Simulation, node: usize| {
+            simulation.nodes[node].get_status().unwrap().control.version
+        };
+        let (session, hashes) = (SessionId(900), SecretHashes::compute(&SECRET));
+        let login = ReferenceChange::AddLogin(session, FirmId(0), hashes, Default::default());
+        assert!(simulation.change_reference(others[0], login));
+        simulation.run_for(SECOND)?;
+        let cut = Fault::Cut { links: list_two_way_links(minority, others) };
+        simulation.start_fault(&cut);
+        simulation.run_for(2 * SECOND)?;
+        let expected = get_version(simulation, minority[0]);
+
+        assert!(simulation.change_reference(others[0], ReferenceChange::SetSecret(session, None)));
+        simulation.run_for(2 * SECOND)?;
+
+        assert!(get_version(simulation, others[0]) > expected);
+        assert_eq!(get_version(simulation, minority[0]), expected);
+        assert_eq!(count_logins(simulation, minority), 0);
+        simulation.end_fault(&cut);
+        Ok(())
+    });
 }
 
 #[test]
