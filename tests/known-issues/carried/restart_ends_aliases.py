@@ -1,5 +1,5 @@
-"""An order rests, and its replace to a new id is refused as expired. The client restarts and cancels
-the new id at another node. `--control` restarts at the same node.
+"""An order rests, and its replace to a new id is lost with the connection. The client restarts and
+cancels the new id at another node. With `--control` the replace arrives, and is refused as expired.
 """
 
 from pathlib import Path
@@ -39,10 +39,14 @@ def check_case(directory: Path, is_control: bool) -> tuple[bool, str, str]:
             10,
             BUY,
         )
-        template, _ = connection.submit_request(encode_frame(4, "Q8sQQQQQB", *values))
-        require_condition(template == REFUSED, f"the replace got template {template}")
+        replace = encode_frame(4, "Q8sQQQQQB", *values)
+        if is_control:
+            template, _ = connection.submit_request(replace)
+            require_condition(template == REFUSED, f"the replace got template {template}")
+        else:
+            connection.socket.sendall(replace[:-1])
         connection.close()
-        connection = open_session(cluster, 0 if is_control else 1)
+        connection = open_session(cluster, 1)
         cancel = connection.encode_request(3, "AAA", "QB", NEW_ORDER_ID, BUY)
         template, _ = connection.submit_request(cancel)
         outcome = {CANCELED: "Canceled", REFUSED: "Refused", REJECTED: "Rejected"}[template]

@@ -162,9 +162,11 @@ impl SessionState {
         self.selector.set_directory(directory);
     }
 
-    /// Starts logging in, if the session is stopped.
+    /// Starts logging in, if the session is stopped. Unlike an automatic reconnect, that takes the
+    /// session from any program that has logged in since.
     pub fn connect(&mut self, now: u64) {
         if self.is_stopped() {
+            (self.ledger.has_attached, self.has_raised_epoch) = (false, false);
             self.start_login(now);
         }
     }

@@ -171,6 +171,25 @@ fn reconnects_below_the_epoch_of_any_later_program() {
 }
 
 #[test]
+fn outranks_a_later_program_after_each_explicit_connect() {
+    let mut harness = Harness::log_in();
+    for _ in 0..2 {
+        harness.machine.disconnect();
+        harness.now += 60_000 * MILLISECOND;
+        let min_epoch = (WALL_TIME.0 + harness.now) / 1000;
+
+        harness.machine.connect(harness.now);
+
+        let ClientMessage::Login { login_epoch, .. } = harness.wait_for_login() else { panic!() };
+        assert!(login_epoch >= min_epoch, "{login_epoch} is below {min_epoch}");
+        // The other program's clock is ahead.
+        harness.deliver(create_login_accepted(0));
+        harness.deliver(create_logout(LogoutReason::Superseded, login_epoch + 5000));
+        assert!(!harness.machine.is_stopped());
+    }
+}
+
+#[test]
 fn starts_above_the_reconnects_of_the_program_that_saved_its_position() {
     let saved_epoch = WALL_TIME.0 / 1000 + 60_000_000;
     let position = SessionPosition { login_epoch: saved_epoch, ..Default::default() };
