@@ -269,6 +269,9 @@ pub enum Upstream {
     Ping(u64),
     /// From cluster version 5: the refused replaces of a connection that has ended. It has no answer.
     FailedReplaces(Box<lotus_ledger::FailedReplaces>),
+    /// From cluster version 5: the encoding of one member request or `MassQuote`, after the long names
+    /// in it that the gateway does not know as listed.
+    NamedRequest(Vec<lotus_types::StatedName>, Vec<u8>),
 }
 
 impl Item for Upstream {}
@@ -360,6 +363,15 @@ pub enum Downstream {
         send_time: u64,
         /// The firm, if any, that sends most of the partition's requests beside other firms.
         dominant_firm: Option<lotus_types::FirmId>,
+    },
+    /// From rules version 5: a `ReportsExpired` with a bound on the requests of those reports.
+    BoundedReportsExpired {
+        /// The session that asked.
+        session: SessionId,
+        /// The number of its last expired report.
+        last_report_number: u64,
+        /// The bound.
+        last_request: lotus_types::LastLabeledRequest,
     },
 }
 

@@ -7,8 +7,8 @@ use lotus_ledger::CheckpointReply;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, EncodedRequestLabel, Fork, LabeledReport, OrderId, PartitionId, Report, ReportLabels,
-    Request, RequestId, RequestLabel, Symbol,
+    Action, EncodedRequestLabel, Fork, LabeledReport, LastLabeledRequest, OrderId, PartitionId,
+    Report, ReportLabels, Request, RequestId, RequestLabel, StatedName, Symbol,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,8 +21,8 @@ pub(super) enum MemberEvent {
     },
     /// Holds the number of the last report.
     ReplayComplete(PartitionId, u64),
-    /// Holds the number of the last report that is no longer retained.
-    ReportsExpired(PartitionId, u64),
+    /// Holds the number of the last report that is no longer retained, and any bound on their requests.
+    ReportsExpired(PartitionId, u64, Option<LastLabeledRequest>),
     Forked(PartitionId, Fork),
     /// The stored position is in a lost generation, so the reports continue after this number.
     GenerationLost(PartitionId, u64),
@@ -35,6 +35,8 @@ pub(super) struct Adapter {
     first_event: Option<MemberEvent>,
     later_events: VecDeque<MemberEvent>,
     labels: PendingLabels,
+    /// The long names of those requests that no instrument had at their arrival.
+    pub names: BTreeMap<RequestId, Vec<StatedName>>,
     /// Applies to every part of the latest request in all partitions.
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
@@ -72,16 +74,13 @@ impl Adapter {
             ServerMessage::ReplayComplete { partition, last_report_number, .. } => {
                 return self.push_event(MemberEvent::ReplayComplete(partition, last_report_number));
             }
-            ServerMessage::ReportsExpired { partition, last_report_number } => {
-                return self.push_event(MemberEvent::ReportsExpired(partition, last_report_number));
-            }
             ServerMessage::GenerationStarted { partition, fork } => {
                 return self.push_event(MemberEvent::Forked(partition, fork));
             }
             _ => return,
         };
         if let Some(label) = self.labels.get(request_id).map(EncodedRequestLabel::decode) {
-            self.labels.remove(request_id);
+            self.remove_label(request_id);
             self.push_event(MemberEvent::Declined { label, reason, retry_after_us });
         }
     }
@@ -89,6 +88,9 @@ impl Adapter {
     /// Ends a request whose report has been delivered. A replayed report can have the same id.
     pub fn remove_label(&mut self, request_id: RequestId) {
         self.labels.remove(request_id);
+        if !self.names.is_empty() {
+            self.names.remove(&request_id);
+        }
     }
 }
 

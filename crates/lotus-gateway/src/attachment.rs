@@ -7,6 +7,7 @@
 //! The first requests follow their attach without waiting for its reply. The reply tells which reports
 //! precede this connection, also when the attach had to be repeated.
 
+use super::adapter::MemberEvent;
 use super::member::Member;
 use super::report_cursor::ReportCursor;
 use super::request_queue::RequestQueue;
@@ -337,6 +338,7 @@ impl Member {
         &mut self,
         partition: PartitionId,
         last_report_number: u64,
+        last_request: Option<lotus_types::LastLabeledRequest>,
     ) -> Result<(), Logout> {
         let cursor = &mut self.get_attachment(partition).cursor;
         if cursor.replay_nonce.take().is_some() && cursor.delivered < last_report_number {
@@ -353,7 +355,14 @@ impl Member {
                     format_args!("reports of partition {partition} expired during the reset");
                 return Err(Logout::with_text(LogoutReason::Move, text));
             }
-            self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
+            match &mut self.adapter {
+                None => self.send(&ServerMessage::ReportsExpired { partition, last_report_number }),
+                Some(adapter) => adapter.push_event(MemberEvent::ReportsExpired(
+                    partition,
+                    last_report_number,
+                    last_request,
+                )),
+            }
             self.announce_replay_complete(partition);
         }
         self.advance(partition);

@@ -73,6 +73,15 @@ impl Member {
         stored.insert((partition, request_id), entries);
     }
 
+    /// Returns the entries of the request, if it is a mass quote in flight.
+    pub fn find_entries(
+        &self,
+        partition: PartitionId,
+        request_id: RequestId,
+    ) -> Option<&[QuoteEntry]> {
+        self.quote_entries.as_ref()?.get(&(partition, request_id)).map(Vec::as_slice)
+    }
+
     #[inline(never)]
     pub fn append_mass_quote(
         &self,
@@ -81,7 +90,7 @@ impl Member {
         deadline: Time,
         output: &mut Vec<u8>,
     ) {
-        let entries = self.quote_entries.as_ref().and_then(|all| all.get(&(partition, request_id)));
+        let entries = self.find_entries(partition, request_id);
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let request = RequestCommand {
             session: self.session,
@@ -94,7 +103,7 @@ impl Member {
             chain_state: None,
             label: label.copied().map(Box::new),
         };
-        let entries = entries.expect("a mass quote in flight has its entries")[..].into();
+        let entries = entries.expect("a mass quote in flight has its entries").into();
         let command = Box::new(QuoteCommand { request, entries });
         Upstream::MassQuote(self.firm, deadline.0, command).append_to(output);
     }

@@ -204,13 +204,14 @@ impl Member {
         request: &Request,
         deadline: Time,
     ) {
-        self.gateway.send_item(partition, stream, |output| {
-            self.append_request(partition, request, deadline, output)
+        self.gateway.send_item(partition, stream, |output| match self.has_stated_names() {
+            false => self.append_request(partition, request, deadline, output),
+            true => self.append_named_request(partition, request, deadline, output),
         });
     }
 
     #[inline(never)]
-    fn append_request(
+    pub fn append_request(
         &self,
         partition: PartitionId,
         request: &Request,

@@ -151,7 +151,12 @@ impl Router {
             }
             Downstream::ReportsExpired { session, last_report_number } => {
                 self.gateway.call_member(session, |member| {
-                    member.handle_expiry(partition, last_report_number)
+                    member.handle_expiry(partition, last_report_number, None)
+                });
+            }
+            Downstream::BoundedReportsExpired { session, last_report_number, last_request } => {
+                self.gateway.call_member(session, |member| {
+                    member.handle_expiry(partition, last_report_number, Some(last_request))
                 });
             }
             Downstream::Forked { session, fork } => {

@@ -1,6 +1,13 @@
 //! Keeps a request for an unlisted name out of the book of a listed one with the same key.
+//!
+//! The gateway may lack the listing, so from cluster version 5 a request takes each name that the
+//! node does not know to the leader. The leader also logs a FIX name, which every rejection repeats.
 
-use lotus_types::Symbol;
+use super::member::Member;
+use lotus_frames::Upstream;
+use lotus_ledger::encoding::Item;
+use lotus_runtime::Time;
+use lotus_types::{PartitionId, Request, StatedName, Symbol};
 use std::collections::BTreeMap;
 
 /// Overflow drops a name, whose requests are then identified by their key alone.
@@ -35,6 +42,46 @@ impl StatedNames {
             symbol.0[3..].fill(0);
         }
         symbol
+    }
+}
+
+impl Member {
+    /// Returns whether a request in flight may have a name that the node does not know.
+    #[inline(always)]
+    pub fn has_stated_names(&self) -> bool {
+        self.stated_names.is_some() || self.adapter.as_ref().is_some_and(|it| !it.names.is_empty())
+    }
+
+    /// Like [`Self::append_request`], with those names.
+    #[cold]
+    pub fn append_named_request(
+        &self,
+        partition: PartitionId,
+        request: &Request,
+        deadline: Time,
+        output: &mut Vec<u8>,
+    ) {
+        let names = self.list_stated_names(partition, request);
+        if names.is_empty() || self.gateway.peers.get_cluster_version() < 5 {
+            return self.append_request(partition, request, deadline, output);
+        }
+        let mut bytes = Vec::new();
+        self.append_request(partition, request, deadline, &mut bytes);
+        Upstream::NamedRequest(names, bytes).append_to(output);
+    }
+
+    fn list_stated_names(&self, partition: PartitionId, request: &Request) -> Vec<StatedName> {
+        let Some(StatedNames(hashes)) = self.stated_names.as_deref() else {
+            let names = self.adapter.as_ref().and_then(|it| it.names.get(&request.request_id));
+            return names.cloned().unwrap_or_default();
+        };
+        let entries = self.find_entries(partition, request.request_id).unwrap_or_default();
+        lotus_types::charge_reductions(entries.len() / 8);
+        let create_name = |symbol| {
+            Some(StatedName { symbol, hash: *hashes.get(&symbol)?, text: Default::default() })
+        };
+        let symbols = entries.iter().map(|entry| entry.symbol).chain([request.symbol]);
+        symbols.filter_map(create_name).filter(|name| !name.is_known()).collect()
     }
 }
 

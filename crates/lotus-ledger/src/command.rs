@@ -7,8 +7,8 @@ use super::{
     ProtectionCommand, ReportClaim,
 };
 use lotus_types::{
-    Action, EncodedRequestLabel, GatewayId, Instrument, OrderId, RequestId, SessionId, Symbol,
-    Timestamp,
+    Action, EncodedRequestLabel, GatewayId, Instrument, OrderId, RequestId, SessionId, StatedName,
+    Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,11 @@ pub enum Command {
     CompleteUpgrade(Box<crate::UpgradeCommand>),
     /// From rules version 5: keeps the new ids of an ended connection's refused replaces.
     RecordFailedReplaces(Box<crate::FailedReplaces>),
+    /// From rules version 5: [`Command::RejectUnlisted`] with the long name, which its report repeats.
+    RejectUnlistedName(Box<(StatedName, RequestCommand)>),
+    /// From rules version 5: a [`Command::MassQuote`] whose entries in these names are rejected as
+    /// unlisted, even if another name has the key. The names are sorted by key.
+    MassQuoteWithUnlistedNames(Box<(crate::QuoteCommand, Box<[StatedName]>)>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

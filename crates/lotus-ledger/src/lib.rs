@@ -300,7 +300,10 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         match *command {
             Command::Request(ref request) => return self.apply_request(request, step),
-            Command::MassQuote(ref command) => self.apply_mass_quote(command, step)?,
+            Command::MassQuote(ref command) => self.apply_mass_quote(command, &[], step)?,
+            Command::MassQuoteWithUnlistedNames(ref named) => {
+                self.apply_mass_quote(&named.0, &named.1, step)?
+            }
             Command::Format1Attach(attach) => {
                 self.record_attach(attach.session, attach.firm);
                 self.sessions.apply_format_1_attach(attach, step.timestamp, step.sink)
@@ -337,7 +340,10 @@ impl Ledger {
             }
             Command::Format1ClusterId(_) | Command::DiscardRequests(_) => {}
             Command::RejectUnlisted(symbol, ref request) => {
-                self.reject_unlisted(symbol, request, step)
+                self.reject_unlisted((symbol, &[]), request, step)
+            }
+            Command::RejectUnlistedName(ref named) => {
+                self.reject_unlisted((named.0.symbol, &[named.0]), &named.1, step)
             }
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
@@ -498,7 +504,7 @@ impl Ledger {
     #[cold]
     fn reject_unlisted(
         &mut self,
-        symbol: Symbol,
+        (symbol, names): (Symbol, &[lotus_types::StatedName]),
         command: &RequestCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
@@ -512,6 +518,7 @@ impl Ledger {
             return self.refuse_request(command, step.sink);
         }
         let Some(Sender { firm, .. }) = self.sessions.admit_request(command) else { return };
+        self.sessions.labels.set_unlisted_names(names);
         let reason = RejectReason::UnknownSymbol;
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,

@@ -188,6 +188,18 @@ impl RequestLabel {
     }
 }
 
+/// The most by which the `SendingTime` of an accepted request is ahead of any node's clock.
+pub const MAX_SENDING_TIME_LEAD: std::time::Duration = std::time::Duration::from_mins(4);
+
+/// Bounds a session's labeled requests that have a report in a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastLabeledRequest {
+    /// At least the id of each, and so its `SendingTime` in microseconds.
+    pub request_id: crate::RequestId,
+    /// The highest [`RequestLabel::message_number`] since the numbers last fell.
+    pub message_number: u32,
+}
+
 /// What a partition keeps for a live order that was entered or replaced with a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderLabel {
@@ -271,7 +283,8 @@ pub struct ReportLabels {
     pub is_format_1: bool,
     /// Only for a break: whether the report of the trade had `is_format_1`.
     pub is_format_1_trade: bool,
-    /// Only for a replace without a label: the order's previous name.
+    /// For a replace without a label: the order's previous name. From rules version 5, for
+    /// `UnknownSymbol`: the long name that the request has had in place of the report's key.
     pub replaced_name: Option<ClientOrderId>,
 }
 

@@ -52,9 +52,9 @@ pub use feed::{FeedEvent, FeedMessage};
 pub use fork::{Fork, GenerationId, GenerationList, SiteToken};
 pub use gateway::GatewayId;
 pub use label::{
-    Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,
-    MarkedSide, OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms,
-    TargetState,
+    Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, LastLabeledRequest,
+    MAX_CLIENT_ORDER_ID_LENGTH, MAX_SENDING_TIME_LEAD, MarkedSide, OrderLabel, OrderNames,
+    ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
 };
 pub use market::{
     Auction, BookControl, DayBoundary, SettingsChange, TradeBreak, TradingPhase, TradingRules,
@@ -89,7 +89,7 @@ pub use shard_layout::ShardLayout;
 pub use symbol::replace_hidden_key;
 pub use symbol::{
     MAX_INSTRUMENT_COUNT, MAX_NAME_LENGTH, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError,
-    ProductKey, Symbol,
+    PendingNames, ProductKey, StatedName, Symbol,
 };
 pub use terms::{Capacity, OrderTerms, ShortSale};
 pub use trade_break::{

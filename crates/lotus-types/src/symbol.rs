@@ -3,6 +3,7 @@
 mod names;
 mod serialization;
 
+pub use names::PendingNames;
 #[cfg(feature = "testing")]
 pub use names::replace_hidden_key;
 pub(crate) use serialization::with_name;
@@ -45,6 +46,29 @@ pub const PROBE_ORDER: Action = Action::New {
 // Without the alignment it is copied in pieces, and a load that spans several stores stalls.
 #[repr(align(8))]
 pub struct Symbol(pub [u8; 8]);
+
+/// The long name that a request means by a key, as far as its gateway knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StatedName {
+    /// The key.
+    pub symbol: Symbol,
+    /// What [`Symbol::find_name_hash`] returns for the name.
+    pub hash: u64,
+    /// Empty in the native protocol, which states only the hash.
+    pub text: Name,
+}
+
+impl StatedName {
+    /// Returns the statement that `symbol` stands for `text`.
+    pub fn from_text(symbol: Symbol, text: Name) -> Self {
+        Self { symbol, hash: compute_hash(text.as_bytes()), text }
+    }
+
+    /// Returns whether the process knows this name for the key.
+    pub fn is_known(&self) -> bool {
+        self.symbol.find_name_hash() == Some(self.hash)
+    }
+}
 
 /// The hash of a product's name. The default stands for all instruments that have no product.
 #[derive(
@@ -303,7 +327,7 @@ impl FromStr for Symbol {
     type Err = ParseSymbolError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::parse_name(text, names::insert_name)
+        Self::parse_name(text, names::insert_parsed_name)
     }
 }
 
@@ -413,6 +437,19 @@ mod tests {
         let error = "COLLIDING-NAME".parse::<Symbol>().unwrap_err();
 
         assert!(error.to_string().contains("same key as \"EARLIER-NAME\""), "{error}");
+    }
+
+    #[test]
+    fn reserves_no_key_for_a_pending_name() {
+        let [first, second] = ["XYZ 270922C03800500", "XYZ 270319P01229500"];
+        let mut names = PendingNames::default();
+
+        let key: Symbol = names.run_in_scope(|| first.parse()).unwrap();
+
+        assert!(key.lacks_name() && names.run_in_scope(|| second.parse::<Symbol>()).is_err());
+        assert_eq!(names.run_in_scope(|| key.to_string()), first);
+        assert_eq!((names.check_collisions(), second.parse()), (Ok(()), Ok(key)));
+        assert!(names.check_collisions().is_err());
     }
 
     #[test]

@@ -78,6 +78,8 @@ pub(super) struct Application {
     /// report in the replay. It is therefore not recorded as an alias.
     pub max_skipped_number: u32,
     pub unlisted_names: UnlistedNames,
+    /// The highest `MsgSeqNum` that a request with an expired report may have, if a partition has said so.
+    pub expired_request_number: u32,
     request_ids: RequestIds,
     submitted_requests: SubmittedRequests,
     /// The last report sent, indexed by partition.
@@ -135,6 +137,7 @@ impl Application {
             daily_restart: DailyRestart::new(&checkpoint, &logon),
             max_skipped_number: get_max_skipped_number(&checkpoint, &logon),
             unlisted_names: UnlistedNames::default(),
+            expired_request_number: 0,
             request_ids: RequestIds::new(logon.number, logon.epoch),
             submitted_requests: SubmittedRequests::default(),
             report_numbers: confirmed.report_numbers.clone(),

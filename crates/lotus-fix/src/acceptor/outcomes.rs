@@ -15,8 +15,8 @@ use crate::message_type::{
 };
 use crate::{ReportId, Writer, tag};
 use lotus_types::{
-    Fork, GenerationId, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind,
-    ReportLabels, RequestKind, RequestLabel, TargetState, Timestamp,
+    Fork, GenerationId, LabeledReport, LastLabeledRequest, PartitionId, RefuseReason, RejectReason,
+    ReportKind, ReportLabels, RequestKind, RequestLabel, TargetState,
 };
 use std::ops::RangeInclusive;
 
@@ -38,15 +38,23 @@ impl Acceptor {
     }
 
     /// Tells the member that the replay omits the reports up to `last_report_number`. A resent
-    /// request is then never refused, because one of them may have answered it.
+    /// request is then not refused if one of them may have answered it. `last_request` bounds those
+    /// requests, and without it the clock does.
     pub fn handle_expiry(
         &mut self,
         context: &mut AcceptorContext,
         partition: PartitionId,
         last_report_number: u64,
+        last_request: Option<LastLabeledRequest>,
     ) {
+        let (application, wall_time) = (&mut self.application, context.output.wall_time);
+        let number = last_request.map_or(0, |it| it.message_number.min(application.logon.number));
+        application.expired_request_number = number.max(application.expired_request_number);
+        let sending_time = last_request.map_or(get_max_sending_time(wall_time), |it| {
+            get_request_time(it.request_id, wall_time)
+        });
         let numbers = self.get_report_numbers()[usize::from(partition.0)] + 1..=last_report_number;
-        self.application.skip_reports(partition, numbers, context.output.wall_time);
+        self.application.skip_reports(partition, numbers, sending_time);
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
@@ -64,7 +72,8 @@ impl Acceptor {
         let Fork { last_number, generation, generation_id } = fork;
         self.application.record_fork(partition, fork);
         let numbers = last_number + 1..=generation;
-        self.application.skip_reports(partition, numbers, context.output.wall_time);
+        let sending_time = get_max_sending_time(context.output.wall_time);
+        self.application.skip_reports(partition, numbers, sending_time);
         let text = format_args!(
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
@@ -174,14 +183,14 @@ impl Application {
         }
     }
 
-    /// Continues after the reports `numbers`, which no longer exist.
+    /// Continues after the reports `numbers`, which no longer exist. `sending_time` bounds their requests.
     fn skip_reports(
         &mut self,
         partition: PartitionId,
         numbers: RangeInclusive<u64>,
-        wall_time: Timestamp,
+        sending_time: u64,
     ) {
-        let (number, sending_time) = (self.logon.number, get_max_sending_time(wall_time));
+        let number = self.logon.number;
         self.confirmation.reported_requests.raise_to(RequestBounds { number, sending_time });
         self.report_numbers[usize::from(partition.0)] = *numbers.end();
         self.checkpoint.skipped_reports.add_range(partition, numbers, sending_time);
@@ -234,11 +243,14 @@ impl Application {
             true => ResponseId::Format1Report(report_id),
             false => ResponseId::Report(report_id, self.logon.session, generation_id),
         };
-        let unlisted_name = self.unlisted_names.find_name(symbol);
+        let own_name = self.unlisted_names.find_name(symbol).filter(|_| symbol.lacks_name());
+        let logged_name = labels.replaced_name.as_deref().filter(|_| labels.request.is_some());
         let response = Response {
             id,
             trade_generation_id,
-            symbol: unlisted_name.as_deref().map_or(SymbolText::Key(symbol), SymbolText::Name),
+            symbol: logged_name
+                .or(own_name.as_deref())
+                .map_or(SymbolText::Key(symbol), SymbolText::Name),
             time: report.timestamp,
             labels,
         };

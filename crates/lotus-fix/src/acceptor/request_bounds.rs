@@ -1,14 +1,13 @@
 //! A superset of the requests whose reports a replay omits. A resent request is refused only if it
 //! is outside that set. `journal/fix-recovery.md` has the proof.
 
-use crate::SECOND;
 use lotus_types::{PartitionId, RequestId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// The most by which an accepted `SendingTime` is ahead of any gateway's clock.
-pub(super) const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
+pub(super) const MAX_MEMBER_SKEW: u64 = lotus_types::MAX_SENDING_TIME_LEAD.as_nanos() as u64;
 /// No `SendingTime` before the year 2255 gives such an id. Before format 4, a native program of the
 /// session could raise the ids to it, and as a bound it would withhold every later refusal.
 const MIN_RAISED_REQUEST_ID: u64 = 1 << 53;

@@ -9,7 +9,8 @@ use super::summaries::has_summary;
 use super::{Effect, Sender};
 use crate::ReportId;
 use crate::message_type::BUSINESS_MESSAGE_REJECT;
-use lotus_types::{PartitionId, RefuseReason};
+use lotus_types::{PartitionId, RefuseReason, Timestamp};
+use std::ops::RangeInclusive;
 
 impl Application {
     /// Answers `resent` as soon as its original can have no further report.
@@ -40,6 +41,18 @@ impl Application {
         ReportId { partition, number }
     }
 
+    /// Returns the skipped reports of `partition` that can include that of the original. Its number
+    /// counts too, because an engine may send a wrong `OrigSendingTime`.
+    fn find_skipped_range(
+        &self,
+        resent: &ResentRequest,
+        partition: PartitionId,
+    ) -> Option<RangeInclusive<u64>> {
+        let is_covered = resent.label.message_number <= self.expired_request_number;
+        let time = if is_covered { Timestamp(0) } else { resent.original_time };
+        self.checkpoint.skipped_reports.find_range(self.get_last_report(partition), time)
+    }
+
     /// Returns whether the original has no report besides the replayed ones with its number.
     fn can_refuse(&self, resent: &ResentRequest) -> bool {
         let may_be_replayed = match resent.label.message_number < self.logon.number {
@@ -48,10 +61,8 @@ impl Application {
             // The ids of the replay are not kept for the whole connection.
             false => convert_to_microseconds(resent.original_time) <= self.replayed_request_time,
         };
-        let may_be_skipped = self.iterate_partitions(resent.partition).any(|partition| {
-            let last_report = self.get_last_report(partition);
-            self.checkpoint.skipped_reports.find_range(last_report, resent.original_time).is_some()
-        });
+        let may_be_skipped = (self.iterate_partitions(resent.partition))
+            .any(|partition| self.find_skipped_range(resent, partition).is_some());
         self.has_final_reports(resent)
             && !(resent.may_be_omitted || may_be_replayed || may_be_skipped)
     }
@@ -98,8 +109,8 @@ impl Application {
             return format!("{prefix}, and the outcome of the original is not known");
         };
         let last_report = self.get_last_report(partition);
-        let skipped = (self.checkpoint.skipped_reports)
-            .find_range(last_report, resent.original_time)
+        let skipped = self
+            .find_skipped_range(resent, partition)
             .map(|numbers| format!("; skipped={}-{}", numbers.start(), numbers.end()));
         format!(
             "{prefix}, and neither had the original unless a report up to last_report says so; \

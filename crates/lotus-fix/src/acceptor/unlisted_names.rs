@@ -1,10 +1,10 @@
-//! The long names in a connection's unconfirmed requests that no instrument has. A report has only a
-//! name's key, and the process keeps such a name only until another displaces it.
+//! The long names in a connection's unconfirmed requests that no instrument has. The process keeps
+//! such a name only until another displaces it, and a report has it only from rules version 5.
 
 use crate::{FieldProblem, FormatValue, Message, ParseValue, ValueBuffer, tag};
 use arrayvec::ArrayString;
-use lotus_types::{MAX_NAME_LENGTH, Symbol, charge_reductions};
-use std::collections::{BTreeMap, VecDeque};
+use lotus_types::{MAX_NAME_LENGTH, StatedName, Symbol, charge_reductions};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Overflow drops the oldest entry. An entry takes about 100 bytes.
 const CAPACITY: usize = 1 << 14;
@@ -47,7 +47,7 @@ impl FormatValue for SymbolText<'_> {
 
 #[derive(Debug, Default)]
 pub(super) struct UnlistedNames {
-    /// Each name, and its number of entries in `uses`.
+    /// The last name of each key, and its number of entries in `uses`.
     names: BTreeMap<Symbol, (Name, usize)>,
     /// The `MsgSeqNum` of each request with one of them, oldest first.
     uses: VecDeque<(u32, Symbol)>,
@@ -66,7 +66,8 @@ impl UnlistedNames {
                 if self.uses.len() == CAPACITY {
                     self.drop_oldest_use();
                 }
-                self.names.entry(symbol).or_insert((name, 0)).1 += 1;
+                let entry = self.names.entry(symbol).or_insert((name, 0));
+                *entry = (name, entry.1 + 1);
                 self.uses.push_back((number, symbol));
             }
         }
@@ -93,5 +94,24 @@ impl UnlistedNames {
     #[inline]
     pub fn find_name(&self, symbol: Symbol) -> Option<Name> {
         self.names.get(&symbol).map(|entry| entry.0)
+    }
+}
+
+impl super::Acceptor {
+    /// Returns the unlisted names of `symbols` in the request `message_number`, which is a recent one.
+    #[inline]
+    pub fn list_unlisted_names(
+        &self,
+        message_number: u32,
+        symbols: impl IntoIterator<Item = Symbol>,
+    ) -> Vec<StatedName> {
+        let UnlistedNames { names, uses } = &self.application.unlisted_names;
+        if uses.back().is_none_or(|last| last.0 < message_number) {
+            return Vec::new();
+        }
+        let last_uses = uses.iter().rev().take_while(|it| it.0 >= message_number);
+        let keys = BTreeSet::from_iter(last_uses.map(|it| it.1));
+        let symbols = symbols.into_iter().filter(|symbol| keys.contains(symbol));
+        symbols.map(|symbol| StatedName::from_text(symbol, names[&symbol].0)).collect()
     }
 }

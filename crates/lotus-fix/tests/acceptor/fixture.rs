@@ -264,3 +264,9 @@ impl Gateway {
         assert!(is_match, "expected {expected:#?}, got {actual:#?}");
     }
 }
+
+/// Returns what a partition keeps if `request` is the session's last.
+pub fn describe_last_request(request: &LabeledRequest) -> lotus_types::LastLabeledRequest {
+    let (request_id, message_number) = (request.min_request_id, request.label.message_number);
+    lotus_types::LastLabeledRequest { request_id, message_number }
+}

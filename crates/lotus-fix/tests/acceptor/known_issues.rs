@@ -1,36 +1,14 @@
 //! Expected failures of recovery. Each has a file of its name in `journal/bugs`.
 
 use crate::fixture::*;
-use crate::recovery::resend_order_of_faster_clock;
+use crate::recovery::resend_after_expiry;
 use lotus_types::*;
 
-#[test]
-#[should_panic(expected = "379=a|380=4")]
-fn known_issue_fix_refusal_needs_close_clocks() {
-    let mut gateway = resend_order_of_faster_clock(|gateway, _| {
-        gateway.run(|acceptor, context| {
-            acceptor.handle_expiry(context, PartitionId(0), 1);
-            Ok(())
-        });
-    });
-
-    gateway.expect_messages(&["379=a|380=0"]);
-}
-
+/// The order is lost, but a later one has been executed and its report has expired.
 #[test]
 #[should_panic(expected = "380=0|58=CopyDropped")]
 fn known_issue_lost_fix_request_gets_no_refusal() {
-    let mut gateway = Gateway::start();
-    gateway.log_on("34=3|52=20270115-08:00:00.001");
-    gateway.run(|acceptor, context| {
-        acceptor.handle_expiry(context, PartitionId(0), 1);
-        Ok(())
-    });
-    gateway.complete_replay(1);
-    gateway.take_messages();
-
-    gateway.resend("35=4|34=1|123=Y|36=2");
-    gateway.resend_later_message(&create_order(2, "lost"));
+    let mut gateway = resend_after_expiry(3);
 
     gateway.expect_messages(&["379=lost|380=4"]);
 }
@@ -47,7 +25,7 @@ fn known_issue_resend_omits_some_mass_summaries() {
     gateway.send("35=0|34=3|112=3");
     gateway.send("35=0|34=4");
     gateway.run(|acceptor, context| {
-        acceptor.handle_expiry(context, PartitionId(0), 1);
+        acceptor.handle_expiry(context, PartitionId(0), 1, None);
         Ok(())
     });
     gateway.confirm_position(5);

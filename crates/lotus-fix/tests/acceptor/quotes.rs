@@ -163,19 +163,3 @@ fn names_each_unlisted_series_in_its_rejection() {
 
     gateway.expect_messages(&["299=XA 270115C160|55=XA 270115C160", "11=a|55=XB 270115C160"]);
 }
-
-#[test]
-#[should_panic(expected = "55=#")]
-fn known_issue_fix_rejection_shows_key() {
-    let mut gateway = Gateway::start();
-    gateway.send(&create_order(2, "a").replace("AAPL", "XC 270115C160"));
-    let request = gateway.take_requests()[0];
-    // This displaces the name in the process, which then equals that of another gateway.
-    Symbol::parse_untrusted("XC 270115C165").unwrap();
-    gateway.log_on("34=3");
-    gateway.take_messages();
-
-    reject_symbol(&mut gateway, &request, 1);
-
-    gateway.expect_messages(&["11=a|55=XC 270115C160"]);
-}

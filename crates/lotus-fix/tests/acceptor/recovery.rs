@@ -482,7 +482,7 @@ fn doubts_only_the_requests_without_a_report_in_a_partition_whose_reports_have_e
     let other_symbol = Symbol::list_probes(2)[1 - usize::from(partition.0)].to_string();
     gateway.log_on("34=5");
     gateway.run(|acceptor, context| {
-        acceptor.handle_expiry(context, partition, 1);
+        acceptor.handle_expiry(context, partition, 1, None);
         Ok(())
     });
     gateway.accept_order(&journaled, 2);
@@ -506,7 +506,7 @@ fn resend_lost_order(has_expiry: bool, expected: &str) {
     gateway.log_on("34=2");
     if has_expiry {
         gateway.run(|acceptor, context| {
-            acceptor.handle_expiry(context, PartitionId(0), 1);
+            acceptor.handle_expiry(context, PartitionId(0), 1, None);
             Ok(())
         });
     }
@@ -729,9 +729,7 @@ fn continues_after_the_resend_of_an_order_whose_original_time_was_wrong() {
 
 /// Executes an order by a clock that is 10 minutes ahead, and resends it under a higher number after a
 /// reset. `replay` gives the next connection the report of that order.
-pub fn resend_order_of_faster_clock(
-    replay: fn(&mut Gateway, &lotus_fix::LabeledRequest),
-) -> Gateway {
+fn resend_order_of_faster_clock(replay: fn(&mut Gateway, &lotus_fix::LabeledRequest)) -> Gateway {
     let (mut gateway, offset) = (Gateway::start(), 600_000 * MILLISECOND);
     let time = "20270115-08:10:00.000";
     gateway.context.output.wall_time.0 += offset;
@@ -755,6 +753,42 @@ fn refuses_no_copy_of_an_order_that_a_gateway_with_a_faster_clock_has_executed()
     let mut gateway = resend_order_of_faster_clock(|gateway, order| gateway.accept_order(order, 1));
 
     gateway.expect_messages(&["379=a|380=0"]);
+}
+
+#[test]
+fn refuses_no_copy_of_an_order_from_a_faster_clock_whose_report_has_expired() {
+    let mut gateway = resend_order_of_faster_clock(|gateway, order| {
+        gateway.run(|acceptor, context| {
+            acceptor.handle_expiry(context, PartitionId(0), 1, Some(describe_last_request(order)));
+            Ok(())
+        });
+    });
+
+    gateway.expect_messages(&["379=a|380=0"]);
+}
+
+/// Resends the order 2 after the expiry of a report whose request had `message_number`, and an
+/// earlier `SendingTime`.
+pub fn resend_after_expiry(message_number: u32) -> Gateway {
+    let mut gateway = Gateway::start();
+    let request_id = lotus_types::RequestId(gateway.context.output.wall_time.0 / 1000 - 1);
+    gateway.log_on("34=4|52=20270115-08:00:00.001");
+    gateway.run(|acceptor, context| {
+        let last_request = lotus_types::LastLabeledRequest { request_id, message_number };
+        acceptor.handle_expiry(context, PartitionId(0), 1, Some(last_request));
+        Ok(())
+    });
+    gateway.complete_replay(1);
+    gateway.take_messages();
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend_later_message(&create_order(2, "lost"));
+    gateway
+}
+
+#[test]
+fn refuses_a_lost_order_only_if_it_follows_the_last_request_whose_report_may_have_expired() {
+    resend_after_expiry(1).expect_messages(&["379=lost|380=4"]);
+    resend_after_expiry(2).expect_messages(&["379=lost|380=0"]);
 }
 
 #[test]

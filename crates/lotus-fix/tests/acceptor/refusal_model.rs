@@ -227,8 +227,11 @@ impl Model {
         }
         let expired_count = self.expired_count;
         if self.gateway.get_report_number() < expired_count {
+            let last = self.journal.iter().max_by_key(|request| request.min_request_id);
+            let last_request =
+                last.filter(|_| !expired_count.is_multiple_of(4)).map(describe_last_request);
             self.gateway.run(|acceptor, context| {
-                acceptor.handle_expiry(context, PartitionId(0), expired_count);
+                acceptor.handle_expiry(context, PartitionId(0), expired_count, last_request);
                 Ok(())
             });
         }

@@ -85,7 +85,7 @@ fn answers_replay_complete_once_and_only_after_the_rewound_reports_or_their_expi
 
         if is_expired {
             gateway.run(|acceptor, context| {
-                acceptor.handle_expiry(context, PartitionId(0), 1);
+                acceptor.handle_expiry(context, PartitionId(0), 1, None);
                 Ok(())
             });
         } else {

@@ -80,7 +80,10 @@ impl FixState {
     fn execute_effects(&mut self, member: &mut Member, shared: &mut AcceptorContext) {
         while let Some(effect) = shared.effects.pop_front() {
             match effect {
-                Effect::Submit(request) => submit_request(member, request),
+                Effect::Submit(request) => {
+                    self.store_names(member, &request, [request.symbol]);
+                    submit_request(member, request)
+                }
                 Effect::SubmitQuotes(mut request, entries) => {
                     let version = member.gateway.peers.get_cluster_version();
                     if version >= RequestLabel::PART_ACKNOWLEDGEMENT_VERSION {
@@ -88,6 +91,7 @@ impl FixState {
                     }
                     let partition =
                         request.symbol.get_partition(member.gateway.get_partition_count());
+                    self.store_names(member, &request, entries.iter().map(|entry| entry.symbol));
                     member.store_entries(
                         partition,
                         member.get_unused_id(request.min_request_id),
@@ -116,6 +120,23 @@ impl FixState {
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
             }
+        }
+    }
+
+    /// Keeps the unlisted names of `symbols` for `request`, which must be submitted next.
+    #[inline]
+    fn store_names(
+        &self,
+        member: &mut Member,
+        request: &lotus_fix::LabeledRequest,
+        symbols: impl IntoIterator<Item = lotus_types::Symbol>,
+    ) {
+        if let Self::Open(open) = self
+            && let names = open.1.list_unlisted_names(request.label.message_number, symbols)
+            && !names.is_empty()
+        {
+            let request_id = member.get_unused_id(request.min_request_id);
+            member.adapter.get_or_insert_default().names.insert(request_id, names);
         }
     }
 
@@ -209,8 +230,8 @@ fn handle_event(
         MemberEvent::GenerationLost(partition, common_number) => {
             acceptor.handle_lost_generation(partition, common_number);
         }
-        MemberEvent::ReportsExpired(partition, last_report_number) => {
-            acceptor.handle_expiry(shared, partition, last_report_number);
+        MemberEvent::ReportsExpired(partition, last_report_number, last_request) => {
+            acceptor.handle_expiry(shared, partition, last_report_number, last_request);
         }
         MemberEvent::Checkpoint(partition, reply) => {
             if let Some(Completion::Write) = register.handle_reply(partition, reply) {

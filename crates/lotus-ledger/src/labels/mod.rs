@@ -11,9 +11,9 @@ use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport, SpareLabels};
 use live_orders::LiveOrders;
 use lotus_types::{
-    Action, EncodedOrderLabel, EncodedRequestLabel, OrderId, OrderLabel, OrderLabelFields,
-    ProtectionAction, RejectReason, Report, ReportDetails, ReportKind, RequestId, RequestKind,
-    SessionId, Symbol, TargetState,
+    Action, EncodedOrderLabel, EncodedRequestLabel, LastLabeledRequest, OrderId, OrderLabel,
+    OrderLabelFields, ProtectionAction, RejectReason, Report, ReportDetails, ReportKind, RequestId,
+    RequestKind, SessionId, StatedName, Symbol, TargetState,
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,9 @@ pub(crate) struct PendingRequest {
     /// The id that the name of a cancel stands for, if it has been computed.
     #[serde(skip)]
     own_id: Option<OrderId>,
+    /// The unlisted long names in the request, sorted by key.
+    #[serde(skip)]
+    unlisted_names: Box<[StatedName]>,
 }
 
 impl crate::Ledger {
@@ -60,6 +63,14 @@ impl crate::Ledger {
     ) -> Option<OrderLabel> {
         self.sessions.labels.orders.get(&(session, order_id, symbol)).map(EncodedOrderLabel::decode)
     }
+
+    /// Returns the bound on the session's labeled requests. It is unknown before rules version 5, and
+    /// afterwards while the session has only earlier ones.
+    pub fn find_last_labeled_request(&self, session: SessionId) -> Option<LastLabeledRequest> {
+        let orders = self.sessions.labels.recent_orders.find_session(session);
+        let request = orders.map_or(Some(Default::default()), |orders| orders.last_request);
+        request.filter(|_| self.rules_version >= 5)
+    }
 }
 
 impl LabelTable {
@@ -70,7 +81,15 @@ impl LabelTable {
             label: *label,
             previous_order_ids: command.get_valid_previous_ids().into(),
             own_id: None,
+            unlisted_names: Box::default(),
         });
+    }
+
+    /// Makes the rejections of the request that has just been admitted repeat `names`.
+    pub fn set_unlisted_names(&mut self, names: &[StatedName]) {
+        if let Some(request) = &mut self.request {
+            request.unlisted_names = names.into();
+        }
     }
 
     /// Starts loading what [`Self::find_alias`] reads for the request that has just started.
@@ -171,13 +190,26 @@ impl LabelTable {
         {
             details.get_or_insert_default().replaced_name = Some(order.decode().client_order_id);
         }
+        if let Some(PendingRequest { unlisted_names, .. }) = pending
+            && let Ok(index) = unlisted_names.binary_search_by_key(&report.symbol, |it| it.symbol)
+        {
+            details.get_or_insert_default().replaced_name = unlisted_names[index].text.parse().ok();
+        }
         let mut order = self.orders.update_order(session, report, request, self.rules_version);
         let has_labels = request.is_some() || order.is_some() || self.rules_version < 2;
-        let has_recent_orders = match request {
-            Some(_) if self.rules_version >= 2 => {
+        let has_recent_orders = match pending {
+            Some(PendingRequest { key: (_, request_id), label, .. }) if self.rules_version >= 2 => {
                 let is_first =
                     report.number == 1 || self.rules_version >= 3 && routed.previous_position == 0;
-                self.recent_orders.insert_session(session, is_first);
+                let orders =
+                    self.recent_orders.insert_session(session, is_first, self.rules_version);
+                if let Some(request_id) = request_id.filter(|_| self.rules_version >= 5) {
+                    let message_number = label.message_number;
+                    orders.record_request(
+                        LastLabeledRequest { request_id, message_number },
+                        report.timestamp,
+                    );
+                }
                 true
             }
             _ => self.recent_orders.find_session(session).is_some(),

@@ -1,9 +1,11 @@
 //! The final states of each session's recent orders, for a cancel or status request that is too late.
 
 use crate::session_map::{SessionKey, SessionMap};
+use crate::versioned::AddedIn;
 use lotus_types::{
-    CancelReason, EncodedOrderLabel, FinalStatus, FinishedOrder, MarkedSide, OrderId, Quantity,
-    Report, ReportKind, SessionId, Side, Symbol, TargetState,
+    CancelReason, EncodedOrderLabel, FinalStatus, FinishedOrder, LastLabeledRequest,
+    MAX_SENDING_TIME_LEAD, MarkedSide, OrderId, Quantity, Report, ReportKind, RequestId, SessionId,
+    Side, Symbol, TargetState, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -40,10 +42,18 @@ pub(crate) struct RecentOrderTable {
 
 impl RecentOrderTable {
     /// Starts following `session` unless it is followed already. `is_complete` says that it has had no report.
-    pub(super) fn insert_session(&mut self, session: SessionId, is_complete: bool) {
+    pub(super) fn insert_session(
+        &mut self,
+        session: SessionId,
+        is_complete: bool,
+        rules_version: u16,
+    ) -> &mut RecentOrders {
         if self.sessions.get(session).is_none() {
-            self.sessions.insert(RecentOrders { session, entries: VecDeque::new(), is_complete });
+            let last_request = (rules_version >= 5).then(LastLabeledRequest::default);
+            let entries = VecDeque::new();
+            self.sessions.insert(RecentOrders { session, entries, is_complete, last_request });
         }
+        self.sessions.get_mut(session).expect("it was just inserted")
     }
 
     /// Starts loading the end of the session's entries.
@@ -103,6 +113,10 @@ pub(crate) struct RecentOrders {
     entries: VecDeque<((OrderId, Symbol), Resolution)>,
     /// Whether every id without an entry or a live label has never been used.
     is_complete: bool,
+    /// `None` until the session's first labeled request under rules version 5.
+    #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+    pub(super) last_request: Option<LastLabeledRequest>,
 }
 
 impl SessionKey for RecentOrders {
@@ -112,6 +126,20 @@ impl SessionKey for RecentOrders {
 }
 
 impl RecentOrders {
+    /// Raises `last_request` to `request`, which has a report at `timestamp`.
+    #[inline]
+    pub(super) fn record_request(&mut self, request: LastLabeledRequest, timestamp: Timestamp) {
+        // The requests under earlier rules have left no ids, so only the time bounds them.
+        let last = self.last_request.get_or_insert_with(|| LastLabeledRequest {
+            request_id: RequestId(timestamp.0 / 1000 + MAX_SENDING_TIME_LEAD.as_micros() as u64),
+            message_number: 0,
+        });
+        match request.request_id >= last.request_id {
+            true => *last = request,
+            false => last.message_number = last.message_number.max(request.message_number),
+        }
+    }
+
     /// Records the id, if any, that `report` ends or creates without a `label`.
     fn handle_report(
         &mut self,
@@ -213,7 +241,22 @@ fn find_final_state(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{OrderOptions, RequestId, Sequence, TimeInForce, Timestamp};
+    use lotus_types::{OrderOptions, Sequence, TimeInForce};
+
+    #[test]
+    fn bounds_the_requests_of_earlier_rules_by_the_time_and_later_ones_by_their_ids() {
+        let create_request =
+            |id, message_number| LastLabeledRequest { request_id: RequestId(id), message_number };
+        for (rules_version, expected_id) in [(4, 240_000_001), (5, 9)] {
+            let mut table = RecentOrderTable::default();
+            let orders = table.insert_session(SessionId(1), true, rules_version);
+
+            orders.record_request(create_request(9, 3), Timestamp(1000));
+            orders.record_request(create_request(8, 2), Timestamp(2000));
+
+            assert_eq!(orders.last_request, Some(create_request(expected_id, 3)));
+        }
+    }
 
     #[test]
     fn bounds_the_entries_of_a_partition_and_keeps_those_of_a_busy_session() {
@@ -232,7 +275,7 @@ mod tests {
                     options: OrderOptions::NONE,
                 };
                 let report = Report { number, timestamp: Timestamp(0), symbol, kind };
-                table.insert_session(session, number == 1);
+                table.insert_session(session, number == 1, 2);
                 table.handle_report(session, &report, (None, None), 2);
             }
         }

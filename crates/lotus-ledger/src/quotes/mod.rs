@@ -19,7 +19,8 @@ use crate::{
 use lotus_book::{BookCommand, BookRef, PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FirmId, OrderId, Origin, Price, Quantity, QuoteEntry,
-    RejectReason, ReportKind, Request, RequestId, Sequence, Side, Symbol, charge_reductions,
+    RejectReason, ReportKind, Request, RequestId, Sequence, Side, StatedName, Symbol,
+    charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +132,7 @@ impl Ledger {
     pub(crate) fn apply_mass_quote(
         &mut self,
         command @ QuoteCommand { request, entries }: &QuoteCommand,
+        unlisted_names: &[StatedName],
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         if self.has_cancel_jobs() && self.decline_if_emptying(command, step.sink) {
@@ -149,6 +151,13 @@ impl Ledger {
         };
         entries.iter().for_each(|entry| self.instrument_indexes.prefetch_symbol(entry.symbol));
         steps.entries.extend(entries.iter().map(|&entry| (entry, find_instrument(entry.symbol))));
+        if !unlisted_names.is_empty() {
+            for (entry, instrument) in &mut steps.entries {
+                let index = unlisted_names.binary_search_by_key(&entry.symbol, |name| name.symbol);
+                instrument.take_if(|_| index.is_ok());
+            }
+            self.sessions.labels.set_unlisted_names(unlisted_names);
+        }
         Ok(())
     }
 

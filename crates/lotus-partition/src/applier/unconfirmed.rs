@@ -69,6 +69,7 @@ pub(super) fn list_requests(
             let request = match command {
                 Command::Request(request) => request,
                 Command::MassQuote(command) => command.request,
+                Command::MassQuoteWithUnlistedNames(named) => named.0.request,
                 _ => return,
             };
             if let EntryHeader::Commands { timestamp } = header

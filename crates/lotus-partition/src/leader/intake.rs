@@ -17,7 +17,7 @@ use lotus_ledger::{
 use lotus_runtime::Time;
 use lotus_types::{
     Action, FirmId, GatewayId, LoginVersion, ProtectionAction, RefuseReason, RejectReason,
-    RiskScope, SessionId, charge_reductions,
+    RiskScope, SessionId, StatedName, charge_reductions,
 };
 
 /// Decides on the logins that a gateway, whose records may be older, has authenticated.
@@ -51,7 +51,7 @@ impl Intake<'_> {
         while !items.is_empty() {
             if !RequestEnvelope::is_first(items) {
                 charge_reductions(1);
-                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?);
+                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?)?;
             } else if let Some(gateway_epoch) = self.leader.streams.admit_requests(gateway, nonce) {
                 let result = self.leader.call_sequencer(|sequencer| {
                     self.submit_requests(sequencer, items, (gateway, nonce), gateway_epoch)
@@ -109,7 +109,7 @@ impl Intake<'_> {
                 sequencer.append_record(record, instrument, gateway_epoch);
                 free_count -= 1;
             } else {
-                self.submit_request(sequencer, (envelope, record), origin, gateway_epoch);
+                self.submit_request(sequencer, (envelope, record, None), origin, gateway_epoch);
                 free_count = 0;
             }
         }
@@ -117,7 +117,12 @@ impl Intake<'_> {
     }
 
     #[inline(never)]
-    fn handle_upstream(&mut self, gateway: GatewayId, nonce: u64, item: Upstream) {
+    fn handle_upstream(
+        &mut self,
+        gateway: GatewayId,
+        nonce: u64,
+        item: Upstream,
+    ) -> postcard::Result<()> {
         let ledger = &self.state.ledger;
         match (item, self.leader.streams.get_gateway_epoch(gateway, nonce)) {
             (Upstream::Fence { received }, _) => {
@@ -125,7 +130,10 @@ impl Intake<'_> {
                 self.leader.propose_fences(ledger);
             }
             (Upstream::MassQuote(firm, deadline, command), _) => {
-                self.submit_mass_quote((gateway, nonce), (firm, deadline), command)
+                self.submit_mass_quote((gateway, nonce), (firm, deadline), (command, Vec::new()))
+            }
+            (Upstream::NamedRequest(names, bytes), _) => {
+                self.submit_named_request((gateway, nonce), names, &bytes)?
             }
             (Upstream::Undelivered(session, report), epoch)
                 if epoch.is_some() || self.leader.streams.is_closed_by_backlog(gateway, nonce) =>
@@ -176,6 +184,41 @@ impl Intake<'_> {
                 partition.applier.wake();
             }
         }
+        Ok(())
+    }
+
+    /// Submits the request in `bytes`. It must not reach the book of another name with the same key,
+    /// whose listing the gateway may lack.
+    fn submit_named_request(
+        &mut self,
+        origin @ (gateway, nonce): (GatewayId, u64),
+        mut names: Vec<StatedName>,
+        mut bytes: &[u8],
+    ) -> postcard::Result<()> {
+        charge_reductions(names.len() / 4);
+        let ledger = &self.state.ledger;
+        names.retain(|name| !name.is_known() || ledger.find_instrument(name.symbol).is_none());
+        if !RequestEnvelope::is_first(bytes) {
+            let Upstream::MassQuote(firm, deadline, command) = Upstream::take_from(&mut bytes)?
+            else {
+                return Err(postcard::Error::DeserializeBadEnum);
+            };
+            names.sort_unstable_by_key(|name| name.symbol);
+            self.submit_mass_quote(origin, (firm, deadline), (command, names));
+        } else if let Some(gateway_epoch) = self.leader.streams.admit_requests(gateway, nonce) {
+            let (envelope, record) = RequestEnvelope::take_request(&mut bytes)?;
+            self.leader.call_sequencer(|sequencer| {
+                self.submit_request(
+                    sequencer,
+                    (envelope, record, names.first()),
+                    origin,
+                    gateway_epoch,
+                )
+            });
+        } else {
+            self.leader.partition.send_unbuffered(origin, &Downstream::Closed);
+        }
+        Ok(())
     }
 
     #[inline(never)]
@@ -215,7 +258,7 @@ impl Intake<'_> {
         &mut self,
         origin @ (gateway, nonce): (GatewayId, u64),
         (firm, deadline): (FirmId, u64),
-        mut command: Box<QuoteCommand>,
+        (mut command, unlisted_names): (Box<QuoteCommand>, Vec<StatedName>),
     ) {
         let (partition, ledger) = (&self.leader.partition, &self.state.ledger);
         let Some(gateway_epoch) = self.leader.streams.admit_requests(gateway, nonce) else {
@@ -227,17 +270,24 @@ impl Intake<'_> {
             (gateway_epoch, create_wildcard_index(partition.id));
         let debt = (ledger.has_debts())
             .then(|| ledger.find_debt(firm, &request.action, partition.get_wall_time()));
-        let reason = match self.leader.is_trading() && ledger.get_rules_version() >= 4 {
-            true => debt.flatten().map(DeclineReason::Throttled),
-            false => Some(DeclineReason::Refused(RefuseReason::Unavailable)),
-        };
+        let min_rules_version = if unlisted_names.is_empty() { 4 } else { 5 };
+        let reason =
+            match self.leader.is_trading() && ledger.get_rules_version() >= min_rules_version {
+                true => debt.flatten().map(DeclineReason::Throttled),
+                false => Some(DeclineReason::Refused(RefuseReason::Unavailable)),
+            };
         if let Some(reason) = reason {
             return partition.send_unbuffered(origin, &create_decline(request, reason));
         }
         let deadline = partition.peers.convert_time(gateway.get_node(), Time(deadline));
         let now = partition.system.get_time();
         self.leader.call_sequencer(|sequencer| {
-            sequencer.sequence_mass_quote(command, (firm, origin), deadline, (ledger, now))
+            sequencer.sequence_mass_quote(
+                (command, unlisted_names),
+                (firm, origin),
+                deadline,
+                (ledger, now),
+            )
         });
     }
 
@@ -246,7 +296,11 @@ impl Intake<'_> {
     fn submit_request(
         &self,
         sequencer: &mut Sequencer,
-        (RequestEnvelope { firm, symbol, deadline }, record): (RequestEnvelope, RequestRecord),
+        (RequestEnvelope { firm, symbol, deadline }, record, unlisted_name): (
+            RequestEnvelope,
+            RequestRecord,
+            Option<&StatedName>,
+        ),
         origin: (GatewayId, u64),
         gateway_epoch: u32,
     ) {
@@ -254,7 +308,7 @@ impl Intake<'_> {
         let RequestCommand { session, login_token, request_id, action, .. } = command;
         let PartitionState { ledger, pool, .. } = self.state;
         let instrument = (ledger.find_request_instrument(symbol, &action))
-            .filter(|_| !symbol.excludes_action(&action));
+            .filter(|_| !symbol.excludes_action(&action) && unlisted_name.is_none());
         let instrument = instrument.or_else(|| {
             let accepts_wildcard = matches!(action, Action::Protection(action) if !matches!(action, ProtectionAction::OrderStatus { .. }));
             let id = symbol.get_wildcard_partition()?;
@@ -293,7 +347,8 @@ impl Intake<'_> {
             purchase_check: None,
         };
         let Some(instrument) = instrument else {
-            return sequencer.sequence_unlisted(submission, symbol, now);
+            let name = unlisted_name.copied().filter(|_| ledger.get_rules_version() >= 5);
+            return sequencer.sequence_unlisted(submission, (symbol, name), now);
         };
         let is_live = |order_id| {
             let owners = &self.leader.partition.owners;
@@ -342,7 +397,9 @@ impl StreamRequests {
                         self.insert((gateway, nonce), received, partition.group.get_term());
                         continue;
                     }
-                    Upstream::MassQuote(..) => self.remove(gateway, nonce),
+                    Upstream::MassQuote(..) | Upstream::NamedRequest(..) => {
+                        self.remove(gateway, nonce)
+                    }
                     _ => {}
                 }
             }

@@ -21,7 +21,7 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{
     Action, FirmId, GatewayId, OrderId, OrderingClass, ProtectionAction, RateClass, RefuseReason,
-    Symbol, charge_reductions,
+    StatedName, Symbol, charge_reductions,
 };
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -257,7 +257,12 @@ impl Sequencer {
     /// Sequences the rejection of a request in the unlisted `symbol`, or refuses the request. It has
     /// no mailbox to wait in, and must not pass the queued orders of a delisted instrument.
     #[cold]
-    pub fn sequence_unlisted(&mut self, submission: Submission, symbol: Symbol, now: Time) {
+    pub fn sequence_unlisted(
+        &mut self,
+        submission: Submission,
+        (symbol, name): (Symbol, Option<StatedName>),
+        now: Time,
+    ) {
         let Submission { ref command, firm, deadline, .. } = submission;
         if self.is_low_on_space {
             self.refuse(&submission, RefuseReason::Unavailable);
@@ -272,7 +277,10 @@ impl Sequencer {
         } else if submission.enqueue_time > self.interruption_time {
             let command =
                 RequestCommand { previous_order_ids: Box::default(), ..submission.command };
-            self.append_command(&Command::RejectUnlisted(symbol, command));
+            self.append_command(&match name {
+                Some(name) => Command::RejectUnlistedName(Box::new((name, command))),
+                None => Command::RejectUnlisted(symbol, command),
+            });
         }
     }
 
@@ -280,7 +288,7 @@ impl Sequencer {
     /// waits. While orders fill the window, a reserve keeps them from starving quotes.
     pub fn sequence_mass_quote(
         &mut self,
-        command: Box<QuoteCommand>,
+        (command, unlisted_names): (Box<QuoteCommand>, Vec<StatedName>),
         (firm, origin): (FirmId, (GatewayId, u64)),
         deadline: Time,
         (ledger, now): (&Ledger, Time),
@@ -311,7 +319,12 @@ impl Sequencer {
             if let Some(guard) = &mut self.purchase_guard {
                 guard.record_quotes((&command, firm), ledger, self.window.get_batch_numbers());
             }
-            return self.append_command(&Command::MassQuote(command));
+            return self.append_command(&match unlisted_names.is_empty() {
+                true => Command::MassQuote(command),
+                false => {
+                    Command::MassQuoteWithUnlistedNames(Box::new((*command, unlisted_names.into())))
+                }
+            });
         };
         let declined = create_decline(&command.request, DeclineReason::Refused(reason));
         self.partition.send_unbuffered(origin, &declined);

@@ -322,7 +322,12 @@ impl Replays {
             // The session must reach the fork, which voids reports that it may have.
             let last_report_number =
                 fork.map_or(expired_number, |fork| fork.last_number.min(expired_number));
-            return Answer::Ready(Downstream::ReportsExpired { session, last_report_number });
+            return Answer::Ready(match ledger.find_last_labeled_request(session) {
+                Some(last_request) => {
+                    Downstream::BoundedReportsExpired { session, last_report_number, last_request }
+                }
+                None => Downstream::ReportsExpired { session, last_report_number },
+            });
         }
         if request.count_reports() <= partition.options.ring_capacity.next_power_of_two() as u64
             && let Some(record) = ledger.sessions.get(session)

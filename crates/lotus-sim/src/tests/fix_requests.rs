@@ -19,7 +19,7 @@ const TERMS: &str = "54=2|40=2|44=0.005";
 
 pub(super) struct FixConnection {
     session: SessionId,
-    endpoint: EndpointId,
+    pub endpoint: EndpointId,
     input: String,
     /// How far its clock is ahead.
     clock_offset: u64,
@@ -27,7 +27,7 @@ pub(super) struct FixConnection {
 
 impl FixConnection {
     /// Sends a `Logon` of session 0 as the message `number`.
-    fn log_on(simulation: &mut Simulation, number: u32) -> Self {
+    pub fn log_on(simulation: &mut Simulation, number: u32) -> Self {
         Self::log_on_with_offset(simulation, number, 0)
     }
 

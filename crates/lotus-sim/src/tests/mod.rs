@@ -49,4 +49,5 @@ mod stale_feed;
 mod stalls;
 mod storage;
 mod trading_day;
+mod unlisted_names;
 mod upgrades;

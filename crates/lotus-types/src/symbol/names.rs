@@ -3,9 +3,10 @@
 //! A key is a hash of its name, so an entry is true in every venue and never changes. The table only
 //! inverts that function for display; no order depends on it (`journal/instrument-names.md`).
 
-use super::{MAX_NAME_LENGTH, Symbol};
+use super::{MAX_NAME_LENGTH, ParseSymbolError, Symbol};
 use arrayvec::ArrayString;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::cell::RefCell;
 use std::sync::{Mutex, PoisonError, RwLock};
 
 pub(super) type Name = ArrayString<MAX_NAME_LENGTH>;
@@ -18,6 +19,44 @@ static TABLES: [RwLock<FxHashMap<Symbol, Name>>; TABLE_COUNT] =
     [const { RwLock::new(FxHashMap::with_hasher(FxBuildHasher)) }; _];
 /// Names from untrusted input. Overflow overwrites an earlier one.
 static RECENT_NAMES: Mutex<[Option<(Symbol, Name)>; RECENT_NAME_COUNT]> = Mutex::new([None; _]);
+
+thread_local! {
+    /// The names of the current [`PendingNames::run_in_scope`].
+    static PENDING_NAMES: RefCell<Option<PendingNames>> = const { RefCell::new(None) };
+}
+
+/// The new names in a request to list instruments. They stay out of the process's table until their
+/// records are decoded, so a request that is rejected reserves no key.
+#[derive(Clone, Default)]
+pub struct PendingNames(FxHashMap<Symbol, Name>);
+
+impl PendingNames {
+    /// Runs `function`, in which this thread knows these names and adds those that it parses.
+    pub fn run_in_scope<R>(&mut self, function: impl FnOnce() -> R) -> R {
+        /// Ends the scope after a panic too.
+        struct Scope<'a>(&'a mut PendingNames);
+
+        impl Drop for Scope<'_> {
+            fn drop(&mut self) {
+                *self.0 = PENDING_NAMES.take().unwrap_or_default();
+            }
+        }
+
+        PENDING_NAMES.set(Some(std::mem::take(self)));
+        let _scope = Scope(self);
+        function()
+    }
+
+    /// Fails if the process has since learned another name for one of the keys.
+    pub fn check_collisions(&self) -> Result<(), ParseSymbolError> {
+        self.0.iter().try_for_each(|(&key, name)| match find_stored_name(key) {
+            Some(known) if known != *name => {
+                Err(ParseSymbolError::Collision(name.to_string(), known.to_string()))
+            }
+            _ => Ok(()),
+        })
+    }
+}
 
 #[cfg(feature = "testing")]
 thread_local! {
@@ -48,14 +87,26 @@ fn get_recent_index(key: Symbol) -> usize {
 }
 
 pub(super) fn find_name(key: Symbol) -> Option<Name> {
+    find_stored_name(key)
+        .or_else(|| PENDING_NAMES.with_borrow(|names| names.as_ref()?.0.get(&key).copied()))
+}
+
+fn find_stored_name(key: Symbol) -> Option<Name> {
     let table = get_table(key).read().unwrap_or_else(PoisonError::into_inner);
     table.get(&key).copied().filter(|_| !is_hidden(key))
+}
+
+pub(super) fn insert_parsed_name(key: Symbol, name: Name) {
+    PENDING_NAMES.with_borrow_mut(|names| match names {
+        Some(PendingNames(names)) => _ = names.insert(key, name),
+        None => insert_name(key, name),
+    });
 }
 
 pub(super) fn insert_name(key: Symbol, name: Name) {
     #[cfg(feature = "testing")]
     HIDDEN_KEY.set(HIDDEN_KEY.get().filter(|&hidden_key| hidden_key != key));
-    if find_name(key) != Some(name) {
+    if find_stored_name(key) != Some(name) {
         get_table(key).write().unwrap_or_else(PoisonError::into_inner).insert(key, name);
     }
 }

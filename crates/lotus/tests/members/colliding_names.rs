@@ -23,3 +23,15 @@ fn lists_a_name_after_commands_for_an_unlisted_name_with_its_key() {
     run_admin_command(&venue, "halt", NAMES[1], 0);
     run_admin_command(&venue, "delist-instrument", NAMES[1], 0);
 }
+
+#[test]
+fn lists_a_name_after_a_rejected_listing_of_another_with_its_key() {
+    let venue = Venue::start();
+    let error =
+        run_admin_command(&venue, "list-instrument --tick-size 0 --lot-size 1", NAMES[0], 1);
+    assert!(error.contains("tick"), "{error}");
+
+    run_admin_command(&venue, "list-instrument --tick-size 0.01 --lot-size 1", NAMES[1], 0);
+
+    run_admin_command(&venue, "halt", NAMES[1], 0);
+}

@@ -1,6 +1,7 @@
 //! `/reference/…`: the settings, instruments, firms and logins, and changes of them.
 
 use super::{Answer, Api, RunningNode};
+use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
@@ -10,7 +11,7 @@ use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_node::PrepareError;
 use lotus_placement::Change;
-use lotus_types::{FirmId, PartitionId, RiskGroupId, RiskScope, SessionId, Symbol};
+use lotus_types::{FirmId, PartitionId, PendingNames, RiskGroupId, RiskScope, SessionId, Symbol};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -36,11 +37,9 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
 }
 
-async fn submit_changes(
-    State(api): State<Api>,
-    request: Result<Json<ChangeRequest>, JsonRejection>,
-) -> Answer<ChangeResponse> {
-    let mut request = match request {
+async fn submit_changes(State(api): State<Api>, body: Bytes) -> Answer<ChangeResponse> {
+    let mut names = PendingNames::default();
+    let mut request = match names.run_in_scope(|| Json::<ChangeRequest>::from_bytes(&body)) {
         Ok(Json(request)) => request,
         // A command retries after an HTTP error, but an invalid value such as a colliding name is final.
         Err(JsonRejection::JsonDataError(error)) => {
@@ -51,12 +50,18 @@ async fn submit_changes(
     request.changes.truncate(MAX_CHANGE_COUNT);
     let request = Arc::new(request);
     let (change_count, first_change) = (request.changes.len(), request.changes.first());
-    tracing::info!(change_count, ?first_change, "an operator sent changes of reference data");
+    names.run_in_scope(|| {
+        tracing::info!(change_count, ?first_change, "an operator sent changes of reference data");
+    });
     let mut cause = "the node is fetching the reference data".to_owned();
     let deadline = Instant::now() + PREPARE_TIMEOUT;
     while Instant::now() < deadline {
-        let request = request.clone();
-        match api.execute(move |running| running.node.prepare_reference_changes(&request)).await? {
+        let (request, mut names) = (request.clone(), names.clone());
+        let prepare = move |running: &mut RunningNode| match names.check_collisions() {
+            Ok(()) => names.run_in_scope(|| running.node.prepare_reference_changes(&request)),
+            Err(error) => Some(Err(PrepareError::Rejected(error.to_string()))),
+        };
+        match api.execute(prepare).await? {
             Some(Ok(prepared)) => {
                 let version = api.submit_change(Change::WriteRecords(prepared.writes)).await?;
                 return Ok(Json(ChangeResponse::Committed { version, records: prepared.records }));
