@@ -54,11 +54,12 @@ was when those numbers were noted. Both are stored in one write. The connection'
 
 1. It sends a report. The request id is at least its `SendingTime` in microseconds, because the executing connection chose it so.
 2. It skips reports that have expired or are void. Their requests have arrived, and were accepted only with a
-   `SendingTime` within 2 minutes of a gateway's clock. The bound rises to 4 minutes from now.
+   `SendingTime` within 2 minutes of a gateway's clock. The bound rises to 4 minutes from now. From rules version 5, an expiry has the
+   session's highest request id in the partition, and the bound rises to that instead.
 
 So an executed request above the bound has its report in the replay, and no earlier connection can add one later.
 
-**Assumptions.** A resend has the original's time. For skipped reports only, gateways' clocks must differ by under 2 minutes. The number bound is a second
+**Assumptions.** A resend has the original's time. For reports that are skipped without that id, gateways' clocks must differ by under 2 minutes. The number bound is a second
 defence, against an engine that keeps 34 and sends a wrong 122. A restart clears it, and a report from before the restart does not
 raise it: that would withhold every refusal until the new numbers had passed the old ones. Formats 1 and 2 kept no bound and chose
 lower ids, so reading their checkpoint sets it to 4 minutes from now. A checkpoint of format 3 yields the maximum of its bounds.

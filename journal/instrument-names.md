@@ -28,8 +28,8 @@ Reports, logs, errors, exports and the console all display symbols, in about 40 
 - A stored `Instrument` has its long name after its key. Old data has no such key, so its encoding is unchanged, and the log, the snapshots and
   the control records carry names without a new command or record. Decoding any of them fills the table.
 - JSON has the name in place of the key, so both ends of the admin API learn it.
-- A FIX order can name anything, so its names go to a fixed array of 4,096, and its connection [keeps them too](bugs/rejected_quote_has_hash_as_symbol.md). After a failover the
-  repeated rejection of a name that was never listed has the key as text.
+- A FIX order can name anything, so its names go to a fixed array of 4,096, and its connection [keeps them too](bugs/rejected_quote_has_hash_as_symbol.md). From rules version 5 the log
+  has them for [a repeated rejection](bugs/fix_rejection_shows_key.md).
 - A library asks for a name when it meets an unknown key, and holds that message meanwhile. Sending the name unasked would need a set of keys for
   each connection, and feed connections share their bytes.
 

@@ -1,6 +1,6 @@
 # A lost FIX request can get neither a report nor a refusal
 
-Status: open
+Status: narrowed
 
 - **Found by** the review of the manual against the promises of 0.2.0.
 - **Symptom.** A resent request whose original was never journaled gets 380=0, so the member must not retry it. The manual promises a refusal.
@@ -13,5 +13,6 @@ Status: open
 - **Partial fix.** The promise changed, because no bounded checkpoint can refuse every lost request. A 380=0 now cites the partition's last report, follows it, and names any skipped range. A member that holds those reports knows the outcome and can retry ([design](../fix-recovery.md#what-a-dropped-copy-is-told)).
 - **Tests.** `names_the_skipped_reports_to_a_later_connection` in `crates/lotus-fix/tests/acceptor/recovery.rs`, and those named `cites_*` there and in `copies.rs`. The random model, the simulator and the fault check verify each such answer.
   `known_issue_lost_fix_request_gets_no_refusal` in `crates/lotus-fix/tests/acceptor/known_issues.rs` expects the refusal that was first promised.
-- **What could still be narrowed.** If a partition kept each session's highest FIX request id and sent it with an expiry, a request that was first sent after it could be refused at once, as the expected failure asks.
+- **Narrowed for expired reports.** From rules version 5 the expiry has [the session's highest request id](fix_refusal_needs_close_clocks.md), so a request that was first sent after it is refused at once.
+  Its message number must be higher too, as a defence against a wrong 122. `refuses_a_lost_order_only_if_it_follows_the_last_request_whose_report_may_have_expired` tests both.
   No bounded state settles an earlier one: with a later request executed and both reports expired, the run that executed it and the run that lost it differ only in the archive.

@@ -15,3 +15,13 @@ Verdict: holds in part.
 - No node can detect the first restore: the backup is older than it, and a `Logon` with 141=Y has nothing of the session's past.
 - The operator knows of it. A required statement at `restore`, which names the older backup, would let the cluster void the reports between the two backups and send them under new numbers. That is a fix for a program that reads each `News` alone, and changes trade ids only in the second run. It was not built.
 - "No message says so" is wrong for a program that follows the manual of 0.4.0: the second `News` says so by its range. The known-issue script models an earlier program.
+
+## The proof
+
+In run A the older backup is restored, the member reverses fill F, and the newer backup is restored. In run B only the newer one is. The last cluster has the same files and gets the same `Logon` in both.
+
+- In A, a program that reads each `News` alone books F again only if F arrives under a new `ExecID`.
+- In B it still holds F, so that message would double the fill, unless the cluster first declares F void. The cluster does not know where the older backup ended, so it would have to void and renumber every report that the session has ever had.
+  It cannot repeat those that retention has removed, and it promises that a report in the backup keeps its id, by which drop copies, trade files and breaks name the trade.
+
+A statement at `restore` is no fix: it is right only if the operator makes it, and the default would still have to serve both runs.

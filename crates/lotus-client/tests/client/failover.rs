@@ -179,6 +179,7 @@ fn outranks_a_later_program_after_each_explicit_connect() {
         let min_epoch = (WALL_TIME.0 + harness.now) / 1000;
 
         harness.machine.connect(harness.now);
+        harness.execute_commands();
 
         let ClientMessage::Login { login_epoch, .. } = harness.wait_for_login() else { panic!() };
         assert!(login_epoch >= min_epoch, "{login_epoch} is below {min_epoch}");

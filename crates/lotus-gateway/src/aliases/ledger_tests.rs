@@ -530,6 +530,16 @@ fn cancels_the_order_of_refused_replaces_that_reuse_the_id_of_an_immediate_order
 }
 
 #[test]
+fn cancels_no_order_by_the_id_of_a_quote_that_a_failed_replace_has_named() {
+    let mut connection = Connection::with_orders(&[1]);
+    let quote_id = OrderId::from_quote_side(Side::Buy).0;
+    connection.apply_action(SESSION, create_replace(1, quote_id, 1));
+    connection.refuse_replace(1, quote_id);
+
+    assert!(is_unknown_order(&connection.cancel_order(quote_id)));
+}
+
+#[test]
 fn records_replaces_again_once_a_full_table_has_room() {
     let mut connection = Connection::with_orders(&[1, 100]);
     connection.refuse_replaces(&[], CAPACITY + 1);

@@ -141,7 +141,10 @@ impl Aliases {
 
     fn insert_replace(&mut self, request: &Request, state: NewIdState) {
         let key = get_created_key(request).expect("a replace creates an id");
-        self.insert_link(key, Some(request.action.get_order_id()), state);
+        // A quote gets and loses its id without a report, so nothing would end the link.
+        if !key.1.is_quote() {
+            self.insert_link(key, Some(request.action.get_order_id()), state);
+        }
     }
 
     fn insert_link(&mut self, key: LinkKey, previous_id: Option<OrderId>, state: NewIdState) {

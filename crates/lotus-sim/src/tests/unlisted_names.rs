@@ -1,12 +1,15 @@
 //! Requests in long names that no instrument has.
 
 use super::fix_requests::FixConnection;
-use super::logins::{Connection, GATEWAYS, run_script_with_plan};
+use super::logins::{Connection, GATEWAYS, run_script_with_options, run_script_with_plan};
+use super::requests::set_default_limits;
 use super::scenarios::{ROUND_TRIP, create_order};
 use crate::plan::Plan;
 use crate::simulation::{Simulation, Verdict};
 use lotus_protocol::{ClientMessage, ServerMessage};
-use lotus_types::{RejectReason, ReportKind, Side, StatedName, Symbol};
+use lotus_types::{
+    Instrument, Price, Quantity, RejectReason, ReportKind, Side, StatedName, Symbol,
+};
 
 /// Both have the same key.
 const LISTED_NAME: &str = "XYZ 270922C03800500";
@@ -23,7 +26,10 @@ fn format_quote(name: &str) -> String {
 /// Runs `script` while the first gateway has yet to learn of the listing of `LISTED_NAME`.
 fn run_with_outdated_gateway(script: impl FnOnce(&mut Simulation, Symbol) -> Verdict) {
     let symbol = LISTED_NAME.parse().unwrap();
-    let adjust_plan = |plan: &mut Plan| plan.instruments[0].symbol = symbol;
+    let adjust_plan = |plan: &mut Plan| {
+        set_default_limits(&mut plan.venue);
+        plan.instruments[0] = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
+    };
     let violations = run_script_with_plan(0, adjust_plan, |simulation| {
         simulation.nodes[GATEWAYS[0]].hidden_key = Some(symbol);
         script(simulation, symbol)
@@ -51,7 +57,7 @@ fn repeats_the_fix_rejections_of_unlisted_names_with_those_names() {
         second.expect_message(simulation, "97=Y|150=8|55=XC 270115C160")?;
         second.expect_message(simulation, "97=Y|35=b|55=XD 270115C160")
     };
-    assert_eq!(run_script_with_plan(0, |_| {}, script), Vec::<String>::new());
+    assert_eq!(run_script_with_options(0, set_default_limits, script), Vec::<String>::new());
 }
 
 #[test]

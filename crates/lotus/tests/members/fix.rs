@@ -257,3 +257,17 @@ fn resends_the_retained_reports_after_the_earlier_ones_have_expired() {
     (0..1111).for_each(|_| session.expect_messages(&["35=8|97=Y"]));
     session.expect_messages(&["112=ReplayComplete"]);
 }
+
+#[test]
+fn refuses_a_lost_order_that_follows_the_last_request_with_an_expired_report() {
+    let venue = Venue::start_without_retained_days();
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 1, "100"));
+    venue.remove_all_reports();
+    let mut session = RawSession::log_on(&venue, 0, [0, 0], 3);
+    session.expect_messages(&["35=A", "35=2", "148=Reports expired"]);
+
+    session.write_message("4", Some(1), "123=Y|36=2");
+    session.write_message("D", Some(2), ORDER);
+
+    session.expect_messages(&["35=j|379=resting|380=4"]);
+}
