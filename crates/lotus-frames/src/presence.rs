@@ -1,7 +1,7 @@
 //! Messages between the presence processes, which time cancel on disconnect.
 
 use lotus_ledger::Login;
-use lotus_types::SessionId;
+use lotus_types::{PartitionId, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// A time of a node's monotonic clock in milliseconds, which may precede that clock's origin. In a
@@ -77,4 +77,9 @@ pub enum PresenceMessage {
     /// The sessions and epochs of open connections that no partition has attached or refused yet.
     /// It is sent from cluster version 5, and repeated twice per round.
     WaitingLogins(Vec<(SessionId, u64)>),
+    /// Asks the partition's leader whether it has proposed the cancels that were due after the last
+    /// outage. It has the sender's time, and is sent from cluster version 5.
+    QueryGate(PartitionId, Milliseconds),
+    /// Answers [`QueryGate`](Self::QueryGate) with its fields, if the leader has.
+    GateIsOpen(PartitionId, Milliseconds),
 }

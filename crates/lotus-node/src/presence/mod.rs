@@ -14,7 +14,7 @@ mod watch;
 
 pub(crate) use partitions::DisconnectGate;
 
-use availability::Availability;
+use availability::{Availability, LONG_OUTAGE_MS};
 use leases::Leases;
 use lotus_access::Reference;
 use lotus_frames::{
@@ -75,6 +75,8 @@ pub(crate) struct Presence {
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
     samples: BTreeMap<PartitionId, partitions::PartitionSample>,
+    /// The time of the last sample, if this node could cancel then.
+    sample_time: Option<Milliseconds>,
     /// When a partition that this node leads has last been slow to commit.
     slow_commit_time: Option<Milliseconds>,
 }
@@ -97,6 +99,7 @@ impl Presence {
             inbox: VecDeque::new(),
             watches: BTreeMap::new(),
             samples: BTreeMap::new(),
+            sample_time: None,
             slow_commit_time: None,
             options: options.clone(),
             system: system.clone(),
@@ -154,6 +157,16 @@ impl Presence {
             PresenceMessage::WaitingLogins(logins) => {
                 for (session, epoch) in logins {
                     self.leases.merge_waiting_login(session, epoch, arrival_time);
+                }
+            }
+            PresenceMessage::QueryGate(partition, time) => {
+                if self.options.gate.is_open(partition) {
+                    self.send_message([sender], &PresenceMessage::GateIsOpen(partition, time));
+                }
+            }
+            PresenceMessage::GateIsOpen(partition, query_time) => {
+                if now - query_time < LONG_OUTAGE_MS {
+                    self.options.gate.set_open(partition, true);
                 }
             }
             PresenceMessage::RequestCopy { nonce, shard, complete_since } => {

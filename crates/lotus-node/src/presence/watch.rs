@@ -111,8 +111,12 @@ impl Presence {
 
     fn has_lease(&self, session: SessionId, cutoff_time: Milliseconds) -> bool {
         let lease = self.leases.get_effective_lease(session);
-        // An isolated node would miss its close.
-        lease.is_some_and(|lease| lease.get_expiry() > cutoff_time)
+        // An isolated node would miss its close, and one that returns may have missed it.
+        let is_current = |lease: &Lease| {
+            lease.start_time >= self.availability.complete_since
+                || self.availability.can_cancel(cutoff_time)
+        };
+        lease.is_some_and(|lease| lease.get_expiry() > cutoff_time && is_current(&lease))
             && !self.options.peers.is_isolated()
     }
 

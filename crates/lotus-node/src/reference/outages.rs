@@ -1,7 +1,8 @@
 //! Keeps a leader from acting before it knows what the venue has decided in its partition's absence.
 //!
 //! After an outage of a partition, each replica's node must synchronize with a majority before that
-//! replica serves. A failover is no outage, so it needs no node but the replicas.
+//! replica serves. A failover is no outage, so it needs no node but the replicas. An isolation counts
+//! as a time without a leader, because the node serves no member and misses every change.
 //!
 //! A partition that was already trading without a majority, or that an operator has reduced to one
 //! voter, does not wait for one.
@@ -25,7 +26,7 @@ const MIN_MINORITY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct OutageState {
-    /// When this node last observed a leader.
+    /// When this node last observed a leader without being isolated.
     leader_time: Option<Time>,
     /// The end of the last outage, until the node has synchronized after it.
     outage_end_time: Option<Time>,
@@ -69,9 +70,16 @@ impl OutageTracker {
     fn observe_leader(&self, partition: PartitionId) -> bool {
         let (mut states, now) = (self.states.borrow_mut(), self.peers.get_time());
         let (state, control) = (states.entry(partition).or_default(), &self.reference.control);
-        if state.leader_time.replace(now).is_none_or(|time| now > time + MAX_FAILOVER_DURATION) {
+        let is_isolated = self.peers.is_isolated() && !state.is_forced;
+        if state.leader_time.is_none_or(|time| now > time + MAX_FAILOVER_DURATION) {
             (state.outage_end_time, state.requirements) = (Some(now), None);
             state.minority_start_time = None;
+            if is_isolated {
+                return false;
+            }
+        }
+        if !is_isolated {
+            state.leader_time = Some(now);
         }
         let can_reach_majority = control.can_reach_majority();
         if let Some(end_time) = state.outage_end_time {
@@ -89,7 +97,9 @@ impl OutageTracker {
         } else if now >= *state.minority_start_time.get_or_insert(now) + MIN_MINORITY_DURATION {
             control.set_minority_trading(partition, true);
         }
-        control.declare_synchronized(partition, now + MAX_FAILOVER_DURATION);
+        if !is_isolated {
+            control.declare_synchronized(partition, now + MAX_FAILOVER_DURATION);
+        }
         true
     }
 

@@ -1,8 +1,8 @@
 //! When cancel on disconnect fires, for each kind of login and fault. Times come from the journal.
 
 use super::scenarios::{
-    GATEWAY, PARTITION, REPLICAS, ROUND_TRIP, create_kill, create_order, run_fault, run_script,
-    send_action_and_wait,
+    GATEWAY, PARTITION, REPLICAS, ROUND_TRIP, create_cut_around_quorum, create_kill, create_order,
+    run_fault, run_script, send_action_and_wait,
 };
 use crate::client::{Member, Workload};
 use crate::clock::WALL_TIME_ORIGIN;
@@ -561,6 +561,56 @@ fn find_last_report(
     })
 }
 
+/// Sends orders that match the one of `SESSION` for 5 s, and asserts that it is canceled.
+fn assert_cancel_precedes_orders(
+    simulation: &mut Simulation,
+    partition: lotus_types::PartitionId,
+) -> Verdict {
+    for order_id in 1..1000 {
+        send_action_and_wait(simulation, create_order(order_id, Side::Sell, 10), 5 * MILLISECOND)?;
+    }
+    let last_report = find_last_report(simulation, partition);
+    assert!(matches!(last_report, Some(ReportKind::Canceled { .. })), "{last_report:?}");
+    Ok(())
+}
+
+fn list_replicas(simulation: &Simulation, partition: lotus_types::PartitionId) -> Vec<usize> {
+    super::trading_day::outages::list_voters(simulation, lotus_transport::GroupId(partition.0))
+}
+
+#[test]
+fn cancels_before_replicas_that_were_paused_together_accept_an_order() {
+    run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        stop_client(simulation);
+
+        let pause = Fault::Pause { nodes: list_replicas(simulation, partition) };
+        run_fault(simulation, &pause, 5 * SECOND)?;
+
+        assert_cancel_precedes_orders(simulation, partition)
+    });
+}
+
+#[test]
+fn cancels_before_the_second_leader_after_an_outage_accepts_an_order() {
+    run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        stop_client(simulation);
+        run_fault(simulation, &create_kill(&list_replicas(simulation, partition)), 4 * SECOND)?;
+        simulation.wait_until(SECOND, |simulation| {
+            simulation.find_leader(partition).map(drop).ok_or("no leader".to_owned())
+        })?;
+        simulation.run_for(50 * MILLISECOND)?;
+
+        let leader = simulation.find_leader(partition).unwrap();
+        simulation.start_fault(&create_kill(&[leader]));
+
+        assert_cancel_precedes_orders(simulation, partition)
+    });
+}
+
 #[test]
 fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
     run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
@@ -575,16 +625,7 @@ fn cancels_before_a_partition_that_returns_from_an_outage_accepts_an_order() {
 
         simulation.end_fault(&kill);
 
-        for order_id in 1..1000 {
-            send_action_and_wait(
-                simulation,
-                create_order(order_id, Side::Sell, 10),
-                5 * MILLISECOND,
-            )?;
-        }
-        let last_report = find_last_report(simulation, partition);
-        assert!(matches!(last_report, Some(ReportKind::Canceled { .. })), "{last_report:?}");
-        Ok(())
+        assert_cancel_precedes_orders(simulation, partition)
     });
 }
 
@@ -608,6 +649,20 @@ fn trades_at_once_with_a_leader_that_has_restarted_just_before_its_election() {
         assert!(simulation.longest_outage <= 40 * MILLISECOND, "{}", simulation.longest_outage);
         simulation.end_fault(&create_kill(&[leader]));
         simulation.wait_until_healthy()
+    });
+}
+
+#[test]
+fn cancels_before_a_leader_that_has_kept_its_quorum_in_isolation_accepts_an_order() {
+    run_with_plan(GRACE_PERIOD, add_partitions, 0..4, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        let cut = create_cut_around_quorum(simulation, partition);
+        stop_client(simulation);
+
+        run_fault(simulation, &cut, [1600 * MILLISECOND, 5 * SECOND][seed as usize % 2])?;
+
+        assert_cancel_precedes_orders(simulation, partition)
     });
 }
 

@@ -136,6 +136,16 @@ pub(super) fn create_kill(nodes: &[HostIndex]) -> Fault {
     Fault::Stop { nodes: nodes.to_vec(), is_power_loss: false, damage: None }
 }
 
+/// Cuts the leader of `partition` and one standby off from all other nodes.
+pub(super) fn create_cut_around_quorum(simulation: &Simulation, partition: PartitionId) -> Fault {
+    let leader = simulation.find_leader(partition).expect("the partition has a leader");
+    let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(partition.0));
+    let standby = voters.iter().map(|voter| voter.get_index()).find(|&node| node != leader);
+    let side = [leader, standby.expect("the partition has a standby")];
+    let others = Vec::from_iter((0..simulation.nodes.len()).filter(|it| !side.contains(it)));
+    Fault::Cut { links: crate::fault::list_two_way_links(&side, &others) }
+}
+
 /// Returns whether a replica of `partition` accepts orders.
 pub(super) fn is_trading(simulation: &Simulation, partition: PartitionId) -> bool {
     let statuses = simulation.nodes.iter().filter_map(|node| node.get_status());

@@ -5,6 +5,7 @@ use super::*;
 use crate::client::Member;
 use crate::fault::list_two_way_links;
 use crate::tests::administration::run_cluster;
+use crate::tests::scenarios::{create_cut_around_quorum, send_action_and_wait};
 use lotus_node::{MarketPass, OperatorCommand};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
@@ -86,6 +87,41 @@ fn applies_a_kill_switch_and_a_halt_that_a_partition_has_missed_and_their_releas
             Ok(())
         });
     }
+}
+
+#[test]
+fn applies_a_kill_switch_before_a_leader_that_has_kept_its_quorum_in_isolation_trades() {
+    run_cluster((9, 9), remove_controls, |simulation| {
+        simulation.set_trading(false);
+        let firm = simulation.plan.get_firm(simulation.plan.member_count);
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        let others = list_other_nodes(simulation, &list_voters(simulation, GroupId(partition.0)));
+        let cut = create_cut_around_quorum(simulation, partition);
+        simulation.start_fault(&cut);
+        simulation.run_for(SECOND)?;
+        let action = OperatorAction::KillSwitch { firm, is_engaged: true };
+        for node in others {
+            simulation.nodes[node].access_shards(simulation.now, |node| {
+                let command = OperatorCommand { command_id: 1, action };
+                _ = node.poll_operator_command(command, &[].into(), |_| true);
+            });
+            simulation.network.wake_host(node, simulation.now);
+        }
+        simulation.run_for(4 * SECOND)?;
+
+        simulation.end_fault(&cut);
+
+        for order_id in 1..1000 {
+            send_action_and_wait(simulation, create_order(order_id, Side::Buy, 10), MILLISECOND)?;
+        }
+        simulation.run_for(2 * SECOND)?;
+        let is_accepted = |report: &ReportKind| matches!(report, ReportKind::Accepted { .. });
+        assert_eq!(list_reports(simulation).into_iter().find(is_accepted), None);
+        assert_eq!(find_rejection(simulation, 1000), Some(RejectReason::KillSwitch));
+        let action = OperatorAction::KillSwitch { firm, is_engaged: false };
+        simulation.poll_operator_command(OperatorCommand { command_id: 2, action });
+        simulation.run_for(SECOND)
+    });
 }
 
 /// How the only node that has received a command rejoins the others.
