@@ -13,6 +13,7 @@ Status: fixed
   Take the holder with the most recent log of a resuming quorum; that log has every entry which committed before the other round. If the round used a removal of a later term, that term's first entry had committed, and the holder has dropped the id.
   If the removal is of the same term, it precedes any promotion in the one leader's log. The holder has then seen it, or its log still ends with the two nonvoters. In that case the quorum has two of the three voters, and the round had the answer of one of them.
 - **Cost:** Growth takes one or two ticks longer, with the tolerance of three voters. If the ids need longer than a tick, as over a cut link, the wait remains, as it does for any voter that has just rebooted.
+- **The cluster simulation** had counted a group as having five voters once its target had, and its learners had caught up. Seed 208 then stopped two of three voters within that tick. Its check for health now also requires that the leader has committed the target.
 - **Rejected:** A quorum of the first three is not enough, because the other three can have left the joint configuration and removed those two. Rounds that also await a nonvoter until its removal has committed would wait for a dead node after a power loss during shrinking.
   Waiting for a report of all ids would stop the growth while two standbys cannot reach each other.
 - **Model:** `restart_model.rs` has both sides of the joint step. Two longer logs, in one of which the nonvoter leaves and returns, passed once with 26 and 2 million states, and are too slow to keep. The model has no terms, so the second rule rests on the argument, a unit test and the group simulation.

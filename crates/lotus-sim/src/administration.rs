@@ -266,9 +266,14 @@ impl Simulation {
             return Err(format!("the control group is not healthy: {groups:?}"));
         }
         let layout = controls[0].get_layout();
-        let is_resized = |group| {
+        let is_resized = |group: lotus_transport::GroupId| {
             let count = layout.placement.get_voters(group).len();
-            count < 3 || controls[0].get_replica_count().is_none_or(|expected| count == expected)
+            // A group that grows has no retiring replica, so only its leader shows that it has yet to end.
+            let partition = lotus_types::PartitionId(group.0);
+            let mut statuses = self.nodes.iter().filter_map(|it| it.get_group_status(partition));
+            let is_growing = count == 5 && statuses.any(|it| it.is_serving && !it.is_settled);
+            let expected = controls[0].get_replica_count();
+            !is_growing && (count < 3 || expected.is_none_or(|expected| count == expected))
         };
         let is_absent_host = |node: NodeId| {
             self.nodes[node.get_index()].is_absent && layout.iterate_hosted_groups(node).count() > 0
