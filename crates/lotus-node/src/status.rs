@@ -222,6 +222,8 @@ impl NodeStatus {
             Err("the control replica is recovering")
         } else if !self.partitions.iter().all(|partition| is_restored(&partition.replica)) {
             Err("a replica is recovering")
+        } else if self.partitions.iter().any(|it| it.replica.is_incomplete_predecessor) {
+            Err("a retiring replica lacks history, and its successor has yet to replace it")
         } else {
             Ok(())
         }

@@ -102,6 +102,10 @@ pub struct GroupStatus {
     pub is_serving: bool,
     /// Whether this replica is known to have no vote. An empty log alone does not show that.
     pub is_learner: bool,
+    /// Whether it is retiring, and lacks history. Until it is released, its successor may lack
+    /// that too, and the group then has one copy less.
+    #[serde(default)]
+    pub is_incomplete_predecessor: bool,
     /// How suitable this replica is as leader.
     pub readiness: Readiness,
     /// Whether a write has stalled, and none has completed within an election timeout since. Unlike

@@ -117,6 +117,7 @@ impl Consensus {
         self.recovery.loss = old.recovery.loss.restart();
         self.core.env.cluster_evidence = old.core.env.cluster_evidence;
         self.core.peers.set_retiring_nodes(old.core.peers.get_retiring_nodes());
+        self.core.peers.is_retiring = old.core.peers.is_retiring;
         self.core.peers.draining_nodes = old.core.peers.draining_nodes;
         self.core.peers.zones = old.core.peers.zones;
         self.transfers.await_updates(&mut self.core, &old.transfers);

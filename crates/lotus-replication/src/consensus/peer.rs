@@ -162,6 +162,8 @@ pub(super) struct Peers {
     replicas: NodeSet,
     /// The former voters whose replicas still run, because they may hold the last copy of an entry.
     retiring_nodes: NodeSet,
+    /// Whether this replica is one of those.
+    pub is_retiring: bool,
     /// The nodes that an operator is emptying. Safety never depends on them.
     pub draining_nodes: NodeSet,
     /// The zone of each node, by id. Safety never depends on it.
@@ -196,6 +198,7 @@ impl Peers {
             replicas: NodeSet::default(),
             zones: Vec::new(),
             retiring_nodes: NodeSet::default(),
+            is_retiring: false,
             draining_nodes: NodeSet::default(),
         }
     }
@@ -237,6 +240,7 @@ impl Peers {
     }
 
     pub fn set_retiring_nodes(&mut self, nodes: NodeSet) {
+        self.is_retiring = nodes.contains(self.local_node);
         self.retiring_nodes = nodes - self.local_node.into();
         self.add_peers(nodes);
     }

@@ -59,6 +59,7 @@ pub fn get_status(
         leader: core.raft.get_leader(),
         is_serving: get_serving_term(core, handover).is_some(),
         is_learner: is_learner(core, transfers, recovery),
+        is_incomplete_predecessor: is_incomplete_predecessor(core, transfers),
         readiness: core.peers.own_readiness,
         is_disk_slow: core.persistence.is_disk_slow(),
         voters: core.peers.list_voters(),
@@ -108,6 +109,17 @@ fn is_learner(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
             && is_required != Some(true))
 }
 
+fn is_incomplete_predecessor(core: &Core, transfers: &Transfers) -> bool {
+    core.peers.is_retiring
+        && (core.persistence.markers.has_lost_data
+            || (!transfers.backfill.is_complete() && has_complete_voter(core)))
+}
+
+fn has_complete_voter(core: &Core) -> bool {
+    let mut peers = core.peers.iterate_voting_peers();
+    peers.any(|peer| peer.is_available() && peer.readiness == Readiness::Ready)
+}
+
 /// Returns whether an override has left too few voters, and this replica has yet to join them.
 fn awaits_vote(core: &Core) -> bool {
     let configuration = core.raft.get_log().get_committed_configuration();
@@ -141,7 +153,6 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
 /// replica can fill may do that.
 fn is_restoring(core: &Core, Transfers { backfill, .. }: &Transfers) -> bool {
     let peers = || core.peers.iterate_voting_peers();
-    let is_complete = |peer: &Peer| peer.is_available() && peer.readiness == Readiness::Ready;
     let may_fill_gap = || {
         let sources = peers().filter(|peer| peer.view.is_reachable()).map(|peer| peer.node);
         peers().any(|peer| peer.readiness != Readiness::Backfilling)
@@ -154,7 +165,7 @@ fn is_restoring(core: &Core, Transfers { backfill, .. }: &Transfers) -> bool {
             && backfill.has_untried_gap()
     };
     (backfill.is_restoring() && (may_fill_gap() || may_retiring_replica_fill_gap()))
-        || (backfill.has_catch_up_gap() && peers().any(is_complete))
+        || (backfill.has_catch_up_gap() && has_complete_voter(core))
 }
 
 /// Returns whether this replica's disk is critical, or a quorum depends on one that is.

@@ -151,6 +151,32 @@ fn regains_history_whose_last_holder_was_replaced_while_it_was_down() {
     });
 }
 
+#[test]
+fn is_not_ready_with_an_emptied_retiring_replica_until_its_successor_has_the_history() {
+    run_cluster((6, 1), set_slow_backfill, |simulation| {
+        let [leader, node, _] = get_voters(simulation);
+        let successor = (node + 3) % 6;
+        simulation.set_trading(false);
+        send_traffic(simulation, 10_000)?;
+        let stop = create_stop(&[node], Some(Damage::Wipe));
+        simulation.start_fault(&stop);
+        simulation.poll_until(5 * SECOND, MILLISECOND, |simulation| {
+            let status = get_status(simulation, leader);
+            let is_replaced = status.committed_voters.iter().all(|it| it.get_index() != node);
+            is_replaced.then_some(()).ok_or(format!("{status:?}"))
+        })?;
+        assert!(get_status(simulation, successor).history.missing_entry_count > 0);
+
+        simulation.end_fault(&stop);
+        simulation.poll_until(60 * SECOND, MILLISECOND, |simulation| {
+            Ok(simulation.nodes[node].check_readiness()?)
+        })?;
+
+        assert_eq!(get_status(simulation, successor).history.missing_entry_count, 0);
+        Ok(())
+    });
+}
+
 fn is_hosted(simulation: &mut Simulation, node: usize) -> bool {
     simulation.refresh_layout().iterate_hosts(GroupId(0)).any(|host| host.get_index() == node)
 }
