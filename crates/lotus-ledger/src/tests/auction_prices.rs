@@ -181,3 +181,23 @@ fn known_issue_imbalance_counts_canceled_offer() {
         "the indication counts an offer that the uncross cancels"
     );
 }
+
+#[test]
+#[should_panic(expected = "the feed caps an auction's quantity")]
+fn known_issue_feed_caps_auction_quantities() {
+    let mut replay = create_venue(1);
+    let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
+    let rules = Command::Market(MarketCommand::SetRules(rules));
+    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION), rules]);
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    let order_count = u64::MAX / Quantity::MAX.0 + 1;
+    for side in [Side::Buy, Side::Sell] {
+        enter_orders(&mut replay, &vec![(side, 1, Quantity::MAX.0, Day); order_count as usize]);
+    }
+    assert_eq!(replay.books.pool.get_order_count() as u64, 2 * order_count);
+
+    let crosses = enter_phase(&mut replay, TradingPhase::Continuous);
+
+    let expected = u128::from(order_count) * u128::from(Quantity::MAX.0);
+    assert_eq!(u128::from(crosses[1].1), expected, "the feed caps an auction's quantity");
+}

@@ -137,10 +137,37 @@ fn stops_a_standby_whose_output_differs_until_it_restarts() {
 
 #[test]
 fn expires_the_orders_of_an_upgraded_first_day_at_its_end() {
+    end_upgraded_first_day(false);
+}
+
+#[test]
+#[should_panic(expected = "an order of the day's date is live after its end")]
+fn known_issue_upgraded_first_day_keeps_dated_orders() {
+    end_upgraded_first_day(true);
+}
+
+/// If `is_cut`, retention removes the start of the log before the upgrade.
+fn end_upgraded_first_day(is_cut: bool) {
     use super::scenarios::{create_order, find_violations, list_reports, send_action};
     use lotus_types::{Action, BusinessDate, CancelReason, ReportKind, Side, TimeInForce};
-    let start_at_old_version = |plan: &mut Plan| plan.new_release_percent = Some(100);
+    let start_at_old_version = |plan: &mut Plan| {
+        plan.new_release_percent = Some(100);
+        if is_cut {
+            super::storage::set_small_files(plan);
+            (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(0));
+        }
+    };
     let violations = find_violations(0, start_at_old_version, |simulation, _| {
+        if is_cut {
+            for cut_count in 0..3 {
+                super::scenarios::send_traffic(simulation, 500)?;
+                execute_request(
+                    simulation,
+                    lotus_partition::MarketRequest::CutJournal { cut_count },
+                )?;
+            }
+            super::retention::wait_for_removal(simulation, &[0, 1, 2])?;
+        }
         simulation.complete_upgrade()?;
         send_action(simulation, create_order(2, Side::Buy, 0))?;
         let mut order = create_order(1, Side::Buy, simulation.plan.instruments[0].lot_size.0);
@@ -157,7 +184,7 @@ fn expires_the_orders_of_an_upgraded_first_day_at_its_end() {
         let actual = list_reports(simulation).pop();
         assert!(
             matches!(actual, Some(ReportKind::Canceled { reason: CancelReason::Expired, .. })),
-            "{actual:?}"
+            "an order of the day's date is live after its end: {actual:?}"
         );
         Ok(())
     });
