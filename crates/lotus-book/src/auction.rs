@@ -30,6 +30,27 @@ impl PhaseChange {
     }
 }
 
+/// An indicative price that is not published yet. The book must not change until then.
+#[derive(Debug)]
+pub struct Indication {
+    /// The auction that it is for.
+    pub auction: Auction,
+    cross: Option<Cross>,
+    omitted_orders: Vec<RestingOrder>,
+}
+
+impl Indication {
+    /// Returns the price, if anything would trade.
+    pub fn get_price(&self) -> Option<Price> {
+        self.cross.map(|cross| cross.price)
+    }
+
+    /// Returns the orders that it does not count.
+    pub fn get_omitted_orders(&self) -> &[RestingOrder] {
+        &self.omitted_orders
+    }
+}
+
 fn saturate_quantity(quantity: u128) -> Quantity {
     Quantity(quantity.try_into().unwrap_or(u64::MAX))
 }
@@ -63,8 +84,23 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         };
         let class = auction.map(|auction| self.select_class(auction == Auction::Closing));
         let uncross =
-            auction.zip(class.and_then(|class| Some(self.find_auction_cross(class)?.price)));
+            auction.zip(class.and_then(|class| Some(self.find_auction_cross(class, &[])?.price)));
         PhaseChange { phase, uncross, class, volume: 0, total_trade_count: 0 }
+    }
+
+    /// Returns the indication with all orders, or `None` outside an auction.
+    pub fn create_indication(&self) -> Option<Indication> {
+        let auction = self.head.state.phase.get_auction()?;
+        let cross = self.find_auction_cross(self.select_class(auction == Auction::Closing), &[]);
+        Some(Indication { auction, cross, omitted_orders: Vec::new() })
+    }
+
+    /// Chooses the price of `indication` again, without one of the
+    /// [unbounded orders](Self::iterate_unbounded_orders) that it counts.
+    pub fn omit_order(&self, indication: &mut Indication, order: RestingOrder) {
+        indication.omitted_orders.push(order);
+        let class = self.select_class(indication.auction == Auction::Closing);
+        indication.cross = self.find_auction_cross(class, &indication.omitted_orders);
     }
 
     /// Returns the slot of the order on `side` that trades next at the auction `price`.
@@ -130,7 +166,11 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 let mut change = self.start_phase_change(phase);
                 self.continue_phase_change(&mut change, usize::MAX, events);
             }
-            BookControl::PublishImbalance => self.publish_imbalance(events),
+            BookControl::PublishImbalance => {
+                if let Some(indication) = self.create_indication() {
+                    self.publish_indication(&indication, events);
+                }
+            }
             BookControl::StartGeneration(generation) => {
                 self.head.state.last_sequence.0 = generation
             }
@@ -216,11 +256,12 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         self.emit_event(EventKind::Public(FeedEvent::PhaseChanged { phase }), events);
     }
 
-    fn publish_imbalance(&mut self, events: &mut Vec<Event>) {
-        let Some(auction) = self.head.state.phase.get_auction() else { return };
-        let Cross { price, demand, supply } = self
-            .find_auction_cross(self.select_class(auction == Auction::Closing))
-            .unwrap_or_default();
+    pub(crate) fn publish_indication(
+        &mut self,
+        &Indication { auction, cross, .. }: &Indication,
+        events: &mut Vec<Event>,
+    ) {
+        let Cross { price, demand, supply } = cross.unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price,

@@ -2,8 +2,8 @@
 
 use crate::ladder::Ladder;
 use crate::waiting::WaitingClass;
-use crate::{Book, BookHead, OrderPool};
-use lotus_types::{Price, Side, TradingPhase};
+use crate::{Book, BookHead, OrderPool, RestingOrder};
+use lotus_types::{Price, Side, TradingPhase, charge_reductions};
 use std::cmp::Reverse;
 use std::ops::{Deref, DerefMut, Range};
 
@@ -12,7 +12,7 @@ use std::ops::{Deref, DerefMut, Range};
 const MAX_WIDENING_COUNT: u8 = 4;
 
 /// The open quantities, hidden parts included, that accept one price.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Cross {
     pub price: Price,
     pub demand: u128,
@@ -28,6 +28,9 @@ impl Cross {
 
 /// The auction-only orders of one auction, by [`Side`].
 type AuctionLadders<'a> = [Option<&'a Ladder>; 2];
+
+/// What an auction counts beside the visible orders, and the sales and market purchases that it omits.
+type AuctionOrders<'a> = (AuctionLadders<'a>, &'a [RestingOrder]);
 
 /// Returns the lowest of `values` from which on `is_reached` holds, or else their end.
 pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> bool) -> u64 {
@@ -54,6 +57,16 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
     /// If `is_closing`, a volatility auction has the collar of the close that takes it over.
     pub fn is_outside_collar(&self, price: Price, extension_count: u8, is_closing: bool) -> bool {
+        self.is_outside_collar_without(&[], price, (extension_count, is_closing))
+    }
+
+    /// Like [`is_outside_collar`](Self::is_outside_collar), as if the book lacked the `omitted` orders.
+    pub fn is_outside_collar_without(
+        &self,
+        omitted: &[RestingOrder],
+        price: Price,
+        (extension_count, is_closing): (u8, bool),
+    ) -> bool {
         let rules = self.store.pool.rules;
         if rules.auction_collar_bps == 0 {
             return false;
@@ -71,14 +84,14 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             return price.0.abs_diff(center.0) > width;
         }
         // Only the orders' own limits can confirm a first price.
-        let ladders = self.find_auction_ladders(self.select_class(is_closing));
-        let Cross { demand, supply, .. } = self.measure_cross(ladders, price);
+        let orders = (self.find_auction_ladders(self.select_class(is_closing)), omitted);
+        let Cross { demand, supply, .. } = self.measure_cross(orders, price);
         let above = price.0.saturating_add(width).min(Price::MAX.0) + 1;
         let below = (price.0 - 1).saturating_sub(width);
         let distant_quantity = self
-            .measure_cross(ladders, Price(above))
+            .measure_cross(orders, Price(above))
             .demand
-            .max(self.measure_cross(ladders, Price(below)).supply);
+            .max(self.measure_cross(orders, Price(below)).supply);
         2 * distant_quantity > demand.min(supply)
     }
 
@@ -88,7 +101,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     }
 
     /// At the price 0, only the supply is correct.
-    fn measure_cross(&self, [bids, offers]: AuctionLadders, price: Price) -> Cross {
+    fn measure_cross(&self, ([bids, offers], omitted): AuctionOrders, price: Price) -> Cross {
         let levels = &self.store.pool.levels;
         let sum_ladder = |ladder| levels.sum_crossing_quantity(ladder, Some(price));
         let market_bids = bids.and_then(|ladder| levels.find_level(ladder, Price(0)));
@@ -97,14 +110,19 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             + market_bids.map_or(0, |level| level.quantity);
         let supply =
             self.store.sum_crossing_quantity(Side::Buy, Some(price)) + offers.map_or(0, sum_ladder);
-        Cross { price, demand, supply }
+        let mut quantities = [demand, supply];
+        charge_reductions(omitted.len() / 16);
+        for order in omitted.iter().filter(|order| order.price <= price) {
+            quantities[order.side as usize] -= u128::from(order.open_quantity.0);
+        }
+        Cross { price, demand: quantities[0], supply: quantities[1] }
     }
 
     /// Returns a range that has every limit price at which an uncross can trade. Its first and last
     /// price are limit prices.
-    fn find_limit_prices(&self, ladders: AuctionLadders) -> Option<Range<u64>> {
-        let measure = |price| self.measure_cross(ladders, Price(price));
-        let prices = if ladders.iter().all(Option::is_none) {
+    fn find_limit_prices(&self, orders @ (ladders, omitted): AuctionOrders) -> Option<Range<u64>> {
+        let measure = |price| self.measure_cross(orders, Price(price));
+        let prices = if ladders.iter().all(Option::is_none) && omitted.is_empty() {
             self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1
         } else {
             let prices = 1..Price::MAX.0 + 1;
@@ -124,9 +142,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     ///
     /// The rank rises with the price while demand covers supply, and falls after that. So they are
     /// among the nearest bid and the nearest offer on each side of that point.
-    fn find_best_limits(&self, ladders: AuctionLadders) -> Option<[Cross; 4]> {
-        let prices = self.find_limit_prices(ladders)?;
-        let measure = |price| self.measure_cross(ladders, Price(price));
+    fn find_best_limits(&self, orders: AuctionOrders) -> Option<[Cross; 4]> {
+        let prices = self.find_limit_prices(orders)?;
+        let measure = |price| self.measure_cross(orders, Price(price));
         let find_lowest_price = |is_reached: &dyn Fn(Cross) -> bool| {
             find_lowest_value(prices.clone(), |price| is_reached(measure(price)))
         };
@@ -152,16 +170,25 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         }))
     }
 
-    /// Returns the auction price with the auction-only orders of `class`, if anything would trade.
-    pub(crate) fn find_auction_cross(&self, class: WaitingClass) -> Option<Cross> {
+    /// Returns the auction price with the auction-only orders of `class` and without the `omitted`
+    /// ones, if anything would trade.
+    pub(crate) fn find_auction_cross(
+        &self,
+        class: WaitingClass,
+        omitted: &[RestingOrder],
+    ) -> Option<Cross> {
         let (ladders, levels) = (self.find_auction_ladders(class), &self.store.pool.levels);
+        let market_levels =
+            ladders.into_iter().flatten().filter_map(|it| levels.find_level(it, Price(0)));
         let has_market_orders =
-            ladders.into_iter().flatten().any(|it| levels.find_level(it, Price(0)).is_some());
+            market_levels.map(|level| level.order_count as usize).sum::<usize>()
+                > omitted.iter().filter(|order| order.price.0 == 0).count();
+        let orders = (ladders, omitted);
         let (max_price, _) = self.store.pool.rules.get_order_maximums();
         // Otherwise two market orders would trade at a distant limit, or not at all.
         let reference = (self.round_reference_price().filter(|_| has_market_orders))
-            .map(|price| self.measure_cross(ladders, price.clamp(Price(1), max_price)));
-        let candidates = self.find_best_limits(ladders).into_iter().flatten().chain(reference);
+            .map(|price| self.measure_cross(orders, price.clamp(Price(1), max_price)));
+        let candidates = self.find_best_limits(orders).into_iter().flatten().chain(reference);
         let candidates = candidates.filter(|cross| cross.demand.min(cross.supply) > 0);
         let low =
             candidates.clone().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
@@ -181,7 +208,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             let excess = half.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);
             Price(low.price.0 + half - excess)
         };
-        Some(self.measure_cross(ladders, price))
+        Some(self.measure_cross(orders, price))
     }
 }
 

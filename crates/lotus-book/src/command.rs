@@ -2,7 +2,9 @@
 //! its [`Preparation`] has run.
 
 use crate::fill_check::{FillQuery, MarketPurchase};
-use crate::{Book, BookHead, Event, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder};
+use crate::{
+    Book, BookHead, Event, ExpiryCursor, Indication, OrderPool, PhaseChange, SelectedOrder,
+};
 use lotus_types::{
     Action, BookControl, CancelReason, Instrument, Origin, Side, TimeInForce, TradingPhase,
     charge_reductions,
@@ -28,6 +30,8 @@ pub enum BookCommand<'a> {
     ExpireDated(lotus_types::BusinessDate, usize),
     /// Makes up to this many trades of an uncross, and changes the phase after the last.
     ChangePhase(&'a mut PhaseChange, usize),
+    /// Publishes an indicative price.
+    Indicate(&'a Indication),
     /// Takes one step of a preparation, which must be completed before any change in the pool.
     Prepare(&'a Preparation),
     /// Fault injection: panics.
@@ -92,6 +96,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             BookCommand::ChangePhase(change, max_trade_count) => {
                 is_complete = self.continue_phase_change(change, max_trade_count, events);
             }
+            BookCommand::Indicate(indication) => self.publish_indication(indication, events),
             BookCommand::Prepare(preparation) => is_complete = self.prepare(preparation),
             BookCommand::Poison => panic!("fault injection: poisoned command"),
         }

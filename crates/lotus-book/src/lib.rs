@@ -49,7 +49,7 @@ mod stops;
 mod store;
 mod waiting;
 
-pub use auction::PhaseChange;
+pub use auction::{Indication, PhaseChange};
 pub use book::{Book, BookHead, BookMut, BookRef};
 pub use capture::{PoolCapture, SavedBook};
 pub use command::{BookCommand, BookReply, Preparation};

@@ -373,6 +373,9 @@ impl JournalModel {
             }
             ProtectionEvent::JobCancel { job_number, symbol, session, order_id } => self
                 .check_job_cancel(timestamp, (job_number, (symbol, session, order_id)), violations),
+            ProtectionEvent::OmittedOrder(symbol, session, order_id) => {
+                self.check_omitted_order(symbol, (session, order_id), violations)
+            }
             ProtectionEvent::Permissions(session, permissions) => {
                 self.risk.permissions.insert(session, permissions);
                 for book in self.books.values_mut() {

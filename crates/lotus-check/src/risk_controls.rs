@@ -303,6 +303,46 @@ impl JournalModel {
         }
     }
 
+    fn exceeds_auction_notional(&self, order: &ReferenceOrder, price: Price) -> bool {
+        let limits = self.iterate_scopes(order).map(|scope| self.risk.get_limits(scope));
+        let mut limits = limits.chain([self.protection.get_limits(order.firm)]);
+        let value = order.traded_value + compute_value(price, order.open_quantity);
+        let notional = value.div_ceil(Price::SCALE.into());
+        (order.side == Side::Sell && order.price < price || order.price.0 == 0)
+            && limits.any(|it| (1..notional).contains(&it.max_order_notional.into()))
+    }
+
+    /// Removes an order from the next indicative price. At the price so far, it must exceed
+    /// `max_order_notional`, or the value at which it counts against a credit limit.
+    pub(crate) fn check_omitted_order(
+        &mut self,
+        symbol: Symbol,
+        key @ (session, order_id): (SessionId, OrderId),
+        violations: &mut Violations,
+    ) {
+        let may_exceed_limit = |book: &ReferenceBook| {
+            let phase = match book.get_phase() {
+                TradingPhase::ClosingAuction => TradingPhase::Closed,
+                _ => TradingPhase::Continuous,
+            };
+            let (order, price) =
+                book.get_order(session, order_id).zip(book.find_uncross_price(phase))?;
+            let has_limit =
+                self.iterate_scopes(&order).any(|it| self.find_credit_limit(it).is_some());
+            Some(
+                self.exceeds_auction_notional(&order, price)
+                    || has_limit && price > self.risk.get_price(symbol, &order),
+            )
+        };
+        if self.books.get(&symbol).and_then(may_exceed_limit) != Some(true) {
+            add_violation!(
+                violations,
+                "an indication of {symbol} omits {key:?}, which is within its limits"
+            );
+        }
+        self.books.entry(symbol).and_modify(|book| book.omitted_orders.push(key));
+    }
+
     /// Returns how `control` violates `max_order_notional` from rules version 5 on.
     pub(crate) fn check_auction_notional(
         &self,
@@ -313,14 +353,7 @@ impl JournalModel {
             .books
             .get(&symbol)
             .filter(|it| it.rules_version >= 5 && !it.has_format_1_rules())?;
-        let exceeds_limit = |order: &ReferenceOrder, price: Price| {
-            let limits = self.iterate_scopes(order).map(|scope| self.risk.get_limits(scope));
-            let mut limits = limits.chain([self.protection.get_limits(order.firm)]);
-            let value = order.traded_value + compute_value(price, order.open_quantity);
-            let notional = value.div_ceil(Price::SCALE.into());
-            (order.side == Side::Sell && order.price < price || order.price.0 == 0)
-                && limits.any(|it| (1..notional).contains(&it.max_order_notional.into()))
-        };
+        let exceeds_limit = |order: &_, price| self.exceeds_auction_notional(order, price);
         match control {
             BookControl::SetPhase(phase) => {
                 let price = book.find_uncross_price(phase)?;

@@ -4,6 +4,7 @@
 //! on where a slice ends, and no snapshot holds a continuation.
 
 use super::day_end::DayEnd;
+use super::indication::PendingIndication;
 use super::itch::Restatement;
 use super::protection::{JobSteps, MassStatus, Sweep};
 use super::quotes::QuoteSteps;
@@ -21,6 +22,7 @@ pub(super) enum Continuation {
     JobSteps(JobSteps),
     MassStatus(MassStatus),
     Uncross(Uncross),
+    Indication(Box<PendingIndication>),
     DayEnd(DayEnd),
     Quotes(Box<QuoteSteps>),
     UncoveredOrders(UncoveredOrders),
@@ -66,6 +68,7 @@ impl Ledger {
             Continuation::JobSteps(steps) => self.continue_job_steps(steps, step),
             Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
+            Continuation::Indication(pending) => self.continue_indication(pending, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
             Continuation::Quotes(steps) => self.continue_mass_quote(steps, step),
             Continuation::DaySkip(restatement) => self.continue_day_skip(restatement, step),

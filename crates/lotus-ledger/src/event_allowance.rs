@@ -31,6 +31,11 @@ const CANCEL_NANOSECONDS_PER_ORDER: u64 = 1_000;
 /// The `max_atomic_cancel_count` of a firm that has used that. It covers the quotes of one instrument.
 const REDUCED_ATOMIC_CANCEL_COUNT: u32 = 4;
 
+/// An indicative price is chosen again for each order that it omits: 500 times per second in a
+/// partition, and 32 times at once.
+const NANOSECONDS_PER_PRICE_SEARCH: u64 = 2_000_000;
+const MAX_PRICE_SEARCH_NANOSECONDS: u64 = 32 * NANOSECONDS_PER_PRICE_SEARCH;
+
 /// A token bucket for each firm that was ever charged.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EventAccounts {
@@ -50,6 +55,10 @@ pub(crate) struct EventAccounts {
     #[serde(deserialize_with = "crate::versioned::AddedIn::<5>::deserialize")]
     #[serde(skip_serializing_if = "crate::versioned::AddedIn::<5>::is_absent")]
     cancel_ends: BTreeMap<FirmId, u64>,
+    /// The `time` at which the partition's bucket of price searches is full again.
+    #[serde(deserialize_with = "crate::versioned::AddedIn::<5>::deserialize")]
+    #[serde(skip_serializing_if = "crate::versioned::AddedIn::<5>::is_absent")]
+    price_search_end: u64,
 }
 
 impl EventAccounts {
@@ -126,6 +135,17 @@ impl Ledger {
             let end = cancel_ends.entry(self.sessions.get_firm(session)).or_default();
             *end = (*end).max(*time).saturating_add(work_count * CANCEL_NANOSECONDS_PER_ORDER);
         }
+    }
+
+    /// Returns whether an indicative price may omit another order, and charges that.
+    pub(crate) fn try_charge_price_search(&mut self) -> bool {
+        let EventAccounts { time, ref mut price_search_end, .. } = self.event_accounts;
+        let end = (*price_search_end).max(time).saturating_add(NANOSECONDS_PER_PRICE_SEARCH);
+        let is_allowed = end - time <= MAX_PRICE_SEARCH_NANOSECONDS;
+        if is_allowed {
+            *price_search_end = end;
+        }
+        is_allowed
     }
 
     /// Returns the `max_atomic_cancel_count` for a mass cancel of `firm`. Those that follow each other

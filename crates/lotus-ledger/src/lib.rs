@@ -22,6 +22,7 @@ mod firm_sessions;
 mod format1;
 mod generation;
 mod group_counts;
+mod indication;
 mod itch;
 mod labels;
 mod legacy;

@@ -161,7 +161,7 @@ impl Ledger {
             }
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
             MarketCommand::PublishImbalance(instrument) => {
-                self.apply_control(instrument, BookControl::PublishImbalance, step)?;
+                self.start_indication(instrument, step)?
             }
             MarketCommand::ExpireOverdue(instrument) => {
                 _ = self.expire_overdue_orders(instrument, step)?

@@ -107,6 +107,19 @@ impl Ledger {
         Ok(is_complete)
     }
 
+    /// Returns the extensions that widen the collar of `auction`, and whether it is that of a close.
+    pub(super) fn get_collar_terms(
+        &self,
+        instrument: InstrumentIndex,
+        auction: Auction,
+    ) -> (u8, bool) {
+        let extension = self.trading_day.instruments[instrument as usize].extension;
+        let count = extension.map_or(0, |extension| extension.count);
+        // A close can take over a reopening that has had more extensions.
+        let is_closing = auction == Auction::Closing && self.rules_version >= 3;
+        (if is_closing { count.min(MAX_CLOSING_EXTENSION_COUNT) } else { count }, is_closing)
+    }
+
     /// Extends or abandons `auction`, and returns true, if `price` is outside its collar.
     fn enforce_collar(
         &mut self,
@@ -116,10 +129,7 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
         let mut state = self.trading_day.instruments[instrument as usize];
-        let count = state.extension.map_or(0, |extension| extension.count);
-        // A close can take over a reopening that has had more extensions.
-        let is_closing = auction == Auction::Closing && self.rules_version >= 3;
-        let count = if is_closing { count.min(MAX_CLOSING_EXTENSION_COUNT) } else { count };
+        let (count, is_closing) = self.get_collar_terms(instrument, auction);
         if !step.read_book(instrument, |book| book.is_outside_collar(price, count, is_closing))? {
             return Ok(false);
         }

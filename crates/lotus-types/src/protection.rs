@@ -311,6 +311,8 @@ pub enum ProtectionEvent {
     },
     /// The firm's fills have reached its limits in the product of this instrument. The withdrawal follows.
     QuoteTrigger(FirmId, Symbol),
+    /// The instrument's next indicative price omits this order, which an uncross would cancel.
+    OmittedOrder(Symbol, SessionId, crate::OrderId),
 }
 
 /// A copy of a report to one of a firm's sessions.

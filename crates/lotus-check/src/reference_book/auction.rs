@@ -159,6 +159,7 @@ impl ReferenceBook {
     fn publish_imbalance(&mut self) {
         let Some(auction) = self.phase.get_auction() else { return };
         let result = self.find_auction_result(auction == Auction::Closing).unwrap_or_default();
+        self.omitted_orders.clear();
         let event = FeedEvent::Imbalance {
             auction,
             price: result.price,
@@ -194,6 +195,7 @@ impl ReferenceBook {
         [Side::Buy, Side::Sell].map(|side| {
             let waiting = self.iterate_auction_only_orders(is_closing).filter(|it| it.side == side);
             let mut orders = Vec::from_iter(self.get_side(side).values().copied().chain(waiting));
+            orders.retain(|it| !self.omitted_orders.contains(&(it.session, it.order_id)));
             orders.sort_by_key(get_auction_priority);
             orders
         })

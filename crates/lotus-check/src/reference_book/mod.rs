@@ -120,6 +120,8 @@ pub struct ReferenceBook {
     pub max_fill_count: u32,
     /// The risk group of each session that has had a request here.
     pub risk_groups: FxHashMap<SessionId, RiskGroupId>,
+    /// The orders that the next indicative price does not count.
+    pub omitted_orders: Vec<(SessionId, OrderId)>,
     instrument: Instrument,
     rules: TradingRules,
     phase: TradingPhase,
@@ -152,6 +154,7 @@ impl ReferenceBook {
             rules_version: 0,
             max_fill_count: 0,
             risk_groups: FxHashMap::default(),
+            omitted_orders: Vec::new(),
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,

@@ -14,7 +14,7 @@ mod tracking;
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
 pub use lower_limits::{LimitCheck, LimitCheckKey, LimitReduction};
 pub use permissions::PermissionTable;
-pub(crate) use revaluation::AuctionRevaluation;
+pub(crate) use revaluation::{AuctionRevaluation, RevaluationStep};
 pub(crate) use synchronization::UncoveredOrders;
 pub(crate) use tracking::ExposureScan;
 

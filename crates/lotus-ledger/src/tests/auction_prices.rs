@@ -2,6 +2,7 @@
 
 use super::venue::*;
 use super::*;
+use crate::CreditCommand;
 use TimeInForce::{AtTheClose, Day};
 
 fn create_market() -> Replay {
@@ -131,7 +132,7 @@ fn cancels_a_sale_above_max_order_notional_and_indicates_the_rest_from_rules_ver
         Command::Protection(ProtectionCommand::SetFirmLimits(FirmId(2), Some(limits)))
     };
     for (rules_version, limit, expected) in
-        [(4, 49_999, &[300, 300][..]), (5, 50_000, &[300, 300]), (5, 49_999, &[300, 200, 200])]
+        [(4, 49_999, &[300, 300][..]), (5, 50_000, &[300, 300]), (5, 49_999, &[200, 200, 200])]
     {
         for limit in [create_operator_limit(limit), create_own_limit(limit)] {
             let mut replay = create_cheap_offer(rules_version, limit);
@@ -168,18 +169,90 @@ fn cancels_offers_that_exceed_max_order_notional_one_tick_apart_in_a_bounded_num
     assert!(reduction_count < 1000 * OFFER_COUNT, "{reduction_count} reductions");
 }
 
+/// Returns whether the uncross has canceled an order, after it has compared it with the indication.
+fn check_random_auction(seed: u64) -> bool {
+    use rand::{Rng, SeedableRng};
+    let (random, mut replay) = (&mut rand_pcg::Pcg64::seed_from_u64(seed), create_venue(1));
+    let auction_collar_bps = [0, 3000][random.random_range(0..2)];
+    let rules = TradingRules { auction_collar_bps, ..TradingRules::default() };
+    let share = CreditCommand::SetInitialShare(TOTAL_CREDIT_SHARE as u64);
+    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION), Command::Credit(share)]);
+    apply_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules))]);
+    if random.random_bool(0.7) {
+        let price = 6 * Price::SCALE;
+        enter_orders(&mut replay, &[(Side::Buy, price, 1, Day), (Side::Sell, price, 1, Day)]);
+    }
+    let (auction, waiting, end) = match random.random_bool(0.5) {
+        true => (TradingPhase::OpeningAuction, TimeInForce::AtTheOpen, TradingPhase::Continuous),
+        false => (TradingPhase::ClosingAuction, AtTheClose, TradingPhase::Closed),
+    };
+    enter_phase(&mut replay, auction);
+    for order_id in 100..random.random_range(102..124) {
+        let side = [Side::Buy, Side::Sell][random.random_range(0..2)];
+        let time_in_force = if random.random_bool(0.3) { waiting } else { Day };
+        let terms = (side, random.random_range(1..12) * Price::SCALE, random.random_range(1..10));
+        let mut order = create_new(order_id, terms, time_in_force, OrderOptions::NONE);
+        if let Action::New { price, .. } = &mut order {
+            price.take_if(|_| time_in_force == waiting && random.random_bool(0.5));
+        }
+        apply_commands(
+            &mut replay,
+            [create_request([10, 20][random.random_range(0..2)], 0, order)],
+        );
+    }
+    let limits = RiskLimits {
+        max_order_notional: [0, 30, 50][random.random_range(0..3)],
+        max_traded_notional: [0, random.random_range(50..400)][random.random_range(0..2)],
+        ..RiskLimits::default()
+    };
+    apply_commands(&mut replay, [Command::Protection(ProtectionCommand::SetDefaultLimits(limits))]);
+
+    let crosses = enter_phase(&mut replay, end);
+
+    if let Some(indication) = replay.books.get_book(0).create_indication() {
+        let expected = Some(Price(crosses[0].0));
+        assert_eq!(indication.get_price(), expected, "seed {seed}: the collar has extended it");
+        return false;
+    }
+    assert!(crosses.iter().all(|&cross| cross == crosses[0]), "seed {seed}: {crosses:?}");
+    assert!(crosses.len() > 1 || crosses[0] == (0, 0), "seed {seed}: {crosses:?}");
+    crosses.len() == 3
+}
+
 #[test]
-#[should_panic(expected = "the indication counts an offer that the uncross cancels")]
-fn known_issue_imbalance_counts_canceled_offer() {
-    let mut replay = create_cheap_offer(crate::RULES_VERSION, create_own_limit(1000));
+fn indicates_the_price_and_quantity_that_remain_after_the_cancels_of_the_uncross() {
+    let count = (0..3000).filter(|&seed| check_random_auction(seed)).count();
+
+    assert!(count > 300, "only {count} uncrosses have canceled an order");
+}
+
+/// Returns the indicated and the traded quantity if `offer_count` offers exceed their limit, behind
+/// `valid_count` that do not.
+fn indicate_exceeding_offers(valid_count: usize, offer_count: usize) -> [u64; 2] {
+    let (mut replay, price) = (create_market(), Price::SCALE);
+    apply_commands(&mut replay, [create_own_limit(50_000)]);
+    enter_phase(&mut replay, TradingPhase::OpeningAuction);
+    enter_orders(&mut replay, &vec![(Side::Sell, price, 1, Day); valid_count]);
+    enter_orders(&mut replay, &vec![(Side::Sell, price, 101, Day); offer_count]);
+    enter_orders(&mut replay, &[(Side::Buy, 500 * price, 10_000, Day)]);
 
     let crosses = enter_phase(&mut replay, TradingPhase::Continuous);
 
-    assert_eq!(
-        crosses.first(),
-        crosses.last(),
-        "the indication counts an offer that the uncross cancels"
-    );
+    [crosses[0].1, crosses[crosses.len() - 1].1]
+}
+
+#[test]
+fn omits_32_offers_from_an_indication_among_the_first_256() {
+    assert_eq!(indicate_exceeding_offers(255, 32), [255; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the indication counts an offer that the uncross cancels")]
+fn known_issue_imbalance_counts_canceled_offer() {
+    let actual = [indicate_exceeding_offers(1, 33), indicate_exceeding_offers(256, 1)];
+
+    let is_exact = actual.iter().all(|[indicated, traded]| indicated == traded);
+    assert!(is_exact, "the indication counts an offer that the uncross cancels: {actual:?}");
 }
 
 #[test]

@@ -231,6 +231,21 @@ fn admits_no_purchase_that_depends_on_a_cache_behind_random_pending_commands() {
 }
 
 #[test]
+fn admits_no_purchase_before_rules_version_5_while_its_book_has_yet_to_follow_the_close() {
+    let mut log = GuardedLog::new(create_cached_depth(4, TradingRules::default(), 0));
+    let is_admitted = |log: &GuardedLog| log.admits_purchase(&log.create_purchase(100).1);
+
+    let actual = create_phase_change(TradingPhase::ClosingAuction).map(|command| {
+        log.append_command(command);
+        let is_admitted_earlier = is_admitted(&log);
+        log.apply_next_command();
+        [is_admitted_earlier, is_admitted(&log)]
+    });
+
+    assert_eq!(actual, [[false, false], [false, true]]);
+}
+
+#[test]
 fn rejects_a_purchase_at_the_close_with_and_without_a_cached_depth() {
     let rules = TradingRules { price_band_bps: 100, ..TradingRules::default() };
     let mut replay = create_cached_depth(crate::RULES_VERSION, rules, 0);
