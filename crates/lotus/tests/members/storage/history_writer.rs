@@ -13,7 +13,7 @@ use std::path::Path;
 const PREVIOUS_HISTORY: &str = "crates/lotus/tests/histories/format-4.tar.gz";
 
 /// Each has its exit status. They use only sessions that have never logged in, whose epochs therefore
-/// do not depend on the clock.
+/// do not depend on the clock. `$SEQUENCE` stands for the last trade that a command has printed.
 const COMMANDS: &[(&str, i32)] = &[
     ("order new buy STOP 1 101 --session 35", 0),
     ("admin upgrade finalize", 0),
@@ -28,7 +28,7 @@ const COMMANDS: &[(&str, i32)] = &[
     ("order new buy LATER 5 49 --order-id 2 --session 45", 0),
     ("order new sell LATER 3 49 --stp cancel-resting --order-id 3 --session 45", 0),
     ("order replace sell LATER 3 4 52 --new-order-id 4 --session 45", 0),
-    ("admin break-trade LATER 3", 0),
+    ("admin break-trade LATER $SEQUENCE", 0),
     ("admin cancel-order LATER 4 --session 45", 0),
     ("admin halt --all", 0),
     ("admin resume --all --auction 0", 0),
@@ -69,9 +69,14 @@ fn update_outputs(root: &Path, name: &str) {
 fn writes_the_history_of_this_version() {
     let venue = Venue::open(extract_cluster(PREVIOUS_HISTORY));
     let root = venue.directory.path();
+    let mut sequence = String::new();
     for &(command, status) in COMMANDS {
         let retries = if command.starts_with("order") { RETRIES } else { "" };
-        venue.run_command(&format!("{command} {retries}"), status);
+        let command = command.replace("$SEQUENCE", &sequence);
+        let output = venue.run_command(&format!("{command} {retries}"), status);
+        if let Some((start, _)) = output.rsplit_once(" executed:") {
+            sequence = start.rsplit(' ').next().unwrap().to_owned();
+        }
     }
     // The test of the stored history needs sessions that have never logged in.
     let secret_path = root.join("member.secret");
