@@ -59,6 +59,11 @@ pub fn check_legacy_restrictions(config: &ClusterConfig, timeout: Duration) -> R
     for status in restrictions.into_values().flatten() {
         firms.retain(|&firm| status.scope != RestrictionScope::Firm(firm));
     }
+    // Under release 0.1.0 a firm's row could be deleted. No command names such a firm, and it has no login.
+    if !firms.is_empty() {
+        let directory = Directory::fetch_summary(config, None)?;
+        firms.retain(|&firm| directory.find_firm(firm).is_ok());
+    }
     if let Some(firm) = firms.first() {
         bail!(
             "firm {firm} has a kill switch from an earlier release, which some partitions may lack; \

@@ -76,8 +76,17 @@ pub struct OrderView {
     pub account: Option<String>,
     /// `buy` or `sell`.
     pub side: String,
-    /// The limit price.
+    /// The limit and stop prices as text for a table, which commands of 0.4.0 also read.
     pub price: String,
+    /// `None` for a market order. A node of 0.4.0 omits this field and the next two.
+    #[serde(default)]
+    pub limit_price: Option<String>,
+    /// That of a stop order that has not been triggered.
+    #[serde(default)]
+    pub stop_price: Option<String>,
+    /// As in a report.
+    #[serde(default)]
+    pub time_in_force: Option<String>,
     /// That of a good-till-date order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expire_date: Option<String>,

@@ -12,6 +12,7 @@ pub fn create_order_view(
     OpenOrder { symbol, order, label }: &OpenOrder,
     log_index: u64,
 ) -> OrderView {
+    let format_price = |price: lotus_types::Price| (price.0 > 0).then(|| price.format_decimal());
     OrderView {
         symbol: symbol.to_string(),
         firm: order.firm,
@@ -32,6 +33,9 @@ pub fn create_order_view(
             (lotus_types::Price(0), stop) => format!("stop {}", stop.format_decimal()),
             (price, stop) => format!("{} stop {}", price.format_decimal(), stop.format_decimal()),
         },
+        limit_price: format_price(order.price),
+        stop_price: format_price(order.options.terms.stop_price),
+        time_in_force: Some(crate::output::format_time_in_force(order.time_in_force).to_owned()),
         expire_date: order.options.terms.expire_date.to_option().map(|date| date.to_string()),
         open_quantity: order.open_quantity.to_string(),
         executed_quantity: order.executed_quantity.to_string(),

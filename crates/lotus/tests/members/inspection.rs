@@ -92,3 +92,22 @@ fn prints_operator_results_as_json() {
     let text = run_lotus("admin firms", venue.directory.path(), 1);
     assert!(text.contains("hint: `lotus status"), "{text}");
 }
+
+#[test]
+fn lists_the_prices_of_stop_and_auction_orders_as_decimals_in_json() {
+    let venue = Venue::start();
+    venue.run_command("admin reference-price AAPL 100", 0);
+    for order in ["new buy AAPL 1 100.5 --stop 101", "market buy AAPL 1 --tif close"] {
+        venue.run_command(&format!("order {order} {RETRIES}"), 0);
+    }
+
+    let text = venue.run_command("admin orders --json", 0);
+
+    let list: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let format_order = |it: &serde_json::Value| {
+        format!("{} {} {}", it["time_in_force"], it["price"], it["stop_price"])
+    };
+    let mut actual = Vec::from_iter(list["orders"].as_array().unwrap().iter().map(format_order));
+    actual.sort();
+    assert_eq!(actual, [r#""close" null null"#, r#""day" "100.50" "101.00""#]);
+}

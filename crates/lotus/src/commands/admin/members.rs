@@ -175,5 +175,15 @@ fn print_orders(list: &OrderList) -> Result<()> {
         text.extend(view.expire_date.iter().map(|date| format!(", until {date}")));
         text.push('\n');
     }
-    print_result(format!("{text}{} of {} open orders.", list.orders.len(), list.total_count), list)
+    let create_value = |view: &OrderView| {
+        let mut value = json!(view);
+        let limit_price = value.as_object_mut().and_then(|fields| fields.remove("limit_price"));
+        if view.time_in_force.is_some() {
+            value["price"] = limit_price.into();
+        }
+        value
+    };
+    let orders = Vec::from_iter(list.orders.iter().map(create_value));
+    let value = json!({ "orders": orders, "total_count": list.total_count });
+    print_result(format!("{text}{} of {} open orders.", list.orders.len(), list.total_count), value)
 }

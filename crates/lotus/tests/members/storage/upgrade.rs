@@ -487,6 +487,20 @@ fn finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade() {
     assert!(venue.run_operator_command("admin orders", 0).contains("1 of 1 open orders"));
 }
 
+/// The same cluster, after release 0.1.0 has engaged the kill switch of firm 2, whose rows were then deleted.
+#[test]
+fn finalizes_an_upgrade_beside_the_kill_switch_of_a_deleted_firm() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-firm.tar.gz"));
+    venue.run_command("admin revoke-login 3", 0);
+    venue.run_operator_command("admin resume --all", 0);
+    venue.run_operator_command("admin write-files", 0);
+
+    let text = venue.run_operator_command("admin upgrade finalize", 0);
+
+    assert!(text.contains("The cluster has version"), "{text}");
+}
+
 /// Release 0.4.0 gives a standby site a row for every record, as `write-files` does here.
 #[test]
 fn finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row() {
