@@ -146,7 +146,7 @@ pub(super) enum RaftBody {
     Heartbeat {
         commit: u64,
         needs_response: bool,
-        /// Whether the leader's commit index is above `commit`.
+        /// Whether the leader's commit index is above `commit`, or another leader's may be.
         is_behind: bool,
     },
     HeartbeatResponse,

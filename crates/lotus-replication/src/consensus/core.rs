@@ -48,6 +48,10 @@ pub(super) struct Core {
     current_until: Time,
     /// The last term in which this replica, as a standby, has committed an entry of that term.
     confirmed_term: u64,
+    /// The last commit index of a leader that this replica has reached.
+    leader_commit: u64,
+    /// The evidence deadline of a response to this leader's last heartbeat, until a quorum has responded.
+    pub heartbeat_deadline: Option<Time>,
 }
 
 impl Core {
@@ -67,6 +71,8 @@ impl Core {
             committed_change_ticks: 0,
             current_until: Time::ZERO,
             confirmed_term: 0,
+            leader_commit: 0,
+            heartbeat_deadline: None,
             env,
         }
     }
@@ -169,16 +175,18 @@ impl Core {
                 self.raft.resume_probing(from, index);
             }
             replication::open_window(self, from, &body);
+            replication::confirm_heartbeat(self);
         }
         let leader_commit = match body {
             RaftBody::Heartbeat { is_behind: true, .. } => Some(u64::MAX),
             RaftBody::Append { commit, .. } | RaftBody::Heartbeat { commit, .. } => Some(commit),
             _ => None,
         };
+        let is_append = matches!(body, RaftBody::Append { .. });
         self.raft.handle_message(from, term, body);
         self.collect_raft_output();
         if let Some(commit) = leader_commit.filter(|_| term == self.raft.get_term()) {
-            self.record_leader_commit(commit);
+            self.record_leader_commit(commit, is_append);
         }
     }
 
@@ -217,7 +225,7 @@ impl Core {
                 );
             }
             self.raft.commit_to(index.min(commit));
-            self.record_leader_commit(commit);
+            self.record_leader_commit(commit, kind == CompactKind::Append);
         } else {
             return false;
         }
@@ -235,15 +243,25 @@ impl Core {
         is_standby
     }
 
+    /// Returns whether the leader and one standby can be a minority, so that the leader's message
+    /// alone does not show that no other leader exists.
+    pub fn needs_confirmation(&self) -> bool {
+        self.peers.get_voters().len() > 3
+    }
+
     /// Records a message from the leader, whose commit index is `commit`. Until an entry of its term has
     /// committed, that can be below its predecessor's.
-    fn record_leader_commit(&mut self, commit: u64) {
+    fn record_leader_commit(&mut self, commit: u64, is_append: bool) {
         let (term, commit_index) = (self.raft.get_term(), self.raft.get_commit_index());
         if self.confirmed_term != term && self.raft.get_log().get_term(commit_index) == Some(term) {
             self.confirmed_term = term;
         }
         if commit_index >= commit && self.confirmed_term == term {
-            self.current_until = self.env.get_evidence_deadline();
+            // Only a new commit index shows that a quorum has responded to the sender of an append.
+            if commit > self.leader_commit || !is_append || !self.needs_confirmation() {
+                self.current_until = self.env.get_evidence_deadline();
+            }
+            self.leader_commit = commit;
         }
         self.election.record_leader_message();
     }

@@ -221,9 +221,24 @@ pub fn report_if_behind(core: &mut Core, node: NodeId) {
 
 pub fn send_heartbeat(core: &mut Core, node: NodeId, needs_response: bool) {
     let commit = core.raft.get_matched_index(node).min(core.raft.get_commit_index());
-    let is_behind = commit < core.raft.get_commit_index();
+    let awaits_confirmation = needs_response && core.needs_confirmation();
+    if awaits_confirmation {
+        core.heartbeat_deadline = Some(core.env.get_evidence_deadline());
+    }
+    let is_behind = awaits_confirmation || commit < core.raft.get_commit_index();
     let body = RaftBody::Heartbeat { commit, needs_response, is_behind };
     send_raft_message(core, node, core.raft.get_term(), body);
+}
+
+/// Once a quorum has responded after the last heartbeat, repeats it as evidence for the standbys.
+pub fn confirm_heartbeat(core: &mut Core) {
+    let Some(deadline) = core.heartbeat_deadline else { return };
+    if core.peers.has_quorum_with(|peer| peer.standby.follows_until >= deadline) {
+        core.heartbeat_deadline = None;
+        for node in Vec::from_iter(core.iterate_standbys().map(|peer| peer.node)) {
+            send_heartbeat(core, node, false);
+        }
+    }
 }
 
 fn measure_lag(core: &mut Core, peer_index: usize, matched_index: u64) {

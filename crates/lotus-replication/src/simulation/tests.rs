@@ -585,28 +585,38 @@ fn is_not_current_with_the_commit_index_of_a_leader_that_has_committed_no_entry_
     assert!(!scenario.0.get_consensus(2).unwrap().is_current(scenario.0.now));
 }
 
-/// Only the majority suspects the leader, which then sends heartbeats until it steps down.
+/// Only the majority suspects the leader, which then sends heartbeats and entries until it steps down.
 #[test]
-#[should_panic(expected = "the standby is current")]
-fn known_issue_standby_of_cut_off_leader_stays_current() {
-    let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
-    scenario.stop_load();
-    scenario.0.parameters.detection_delay = 10 * ELECTION_TIMEOUT;
-    for (node, other) in (2..5).flat_map(|node| [(node, 0), (node, 1)]) {
-        scenario.inject(&[
-            SetCut(node, other, true),
-            SetCut(other, node, true),
-            Suspect(node, other),
-        ]);
+fn ends_the_evidence_of_a_standby_that_is_cut_off_with_its_leader() {
+    for has_load in [false, true] {
+        let mut scenario = Scenario::start_with(|parameters| parameters.voter_count = 5);
+        if !has_load {
+            scenario.stop_load();
+        }
+        let is_current = |scenario: &Scenario, node| {
+            scenario.0.get_consensus(node).unwrap().is_current(scenario.0.now)
+        };
+        scenario.advance(ELECTION_TIMEOUT);
+        for _ in 0..100 {
+            scenario.advance(ELECTION_TIMEOUT / 50);
+            assert!((0..5).all(|node| is_current(&scenario, node)), "has_load is {has_load}");
+        }
+        scenario.0.parameters.detection_delay = 10 * ELECTION_TIMEOUT;
+        for (node, other) in (2..5).flat_map(|node| [(node, 0), (node, 1)]) {
+            scenario.inject(&[
+                SetCut(node, other, true),
+                SetCut(other, node, true),
+                Suspect(node, other),
+            ]);
+        }
+        let options = &scenario.0.parameters.options;
+        let evidence_lifetime = 2 * options.get_tick_interval();
+
+        scenario.advance(evidence_lifetime + evidence_lifetime / 10);
+
+        assert_eq!(scenario.get_status(0).role, crate::Role::Leader);
+        assert!(!is_current(&scenario, 1), "has_load is {has_load}");
     }
-    scenario.wait_for_leader(2, ELECTION_TIMEOUT / 5);
-    let entry = scenario.propose(2);
-
-    scenario.advance(ELECTION_TIMEOUT * 4 / 5);
-
-    assert!(scenario.is_committed(&entry));
-    let is_current = scenario.0.get_consensus(1).unwrap().is_current(scenario.0.now);
-    assert!(!is_current, "the standby is current");
 }
 
 #[test]
