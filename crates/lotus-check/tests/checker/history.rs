@@ -130,6 +130,13 @@ impl History {
         self.add_events(&[event.unwrap()]);
     }
 
+    /// Removes an order from the next indicative price.
+    pub fn omit_order(&mut self, session: SessionId, order_id: OrderId) {
+        let event = lotus_types::ProtectionEvent::OmittedOrder(SYMBOL, session, order_id);
+        self.journal.push(JournalRecord::Protection(LOG_TIME, event));
+        self.book.omitted_orders.push((session, order_id));
+    }
+
     pub fn apply_control(&mut self, control: BookControl) {
         self.journal.push(JournalRecord::Control { timestamp: LOG_TIME, symbol: SYMBOL, control });
         let events = self.book.apply_control(control).to_vec();

@@ -172,6 +172,19 @@ fn detects_an_auction_sale_above_the_notional_limit_and_a_needless_cancel() {
 }
 
 #[test]
+fn detects_an_indication_that_omits_an_order_within_its_limits() {
+    let publish_indication = |max_order_notional| {
+        let mut history = create_auction(10_000, max_order_notional);
+        history.journal.push(JournalRecord::RulesVersion(5));
+        history.omit_order(TAKER, OrderId(1));
+        history.apply_control(BookControl::PublishImbalance);
+        history
+    };
+    publish_indication(49).assert_correct();
+    publish_indication(50).assert_violation("within its limits");
+}
+
+#[test]
 fn detects_any_cancel_of_an_offer_by_an_uncross_of_rules_version_4() {
     let open_market = |control: Option<BookControl>| {
         let mut history = create_auction(10_000, 49);
