@@ -197,6 +197,7 @@ impl Simulation {
     /// have ended.
     pub fn complete_administration(&mut self) -> Verdict {
         self.wait_until(CONVERGENCE_TIMEOUT, |simulation| {
+            simulation.vote_for_former_voters();
             let pending = &mut simulation.administration.layout_changes;
             pending.retain_mut(|submission| submission.take_result().is_none());
             let (is_idle, changes) = (pending.is_empty(), simulation.list_due_changes());
