@@ -21,3 +21,8 @@ The test is `continues_an_interval_only_across_a_refused_login`.
 ## Seed 201019: no order for 1 s after a leader's pause
 
 It is [a bug](bugs/restarted_leader_waits_for_disconnect_gate.md), and fixed.
+
+## Seeds 410200 and 410465: the simulated operator
+
+The first cut off two nodes of a group that still had three voters, because its growth to five had not ended. The schedule now waits for that.
+In the second, a drain removed a voter while a command awaited its skip record. That [needs `skip-without`](bugs/healing_skips_reported_command.md), which the simulated operator did not run during a drain.
