@@ -533,6 +533,18 @@ async def test_lists_a_good_till_date_and_an_at_the_close_order(venue):
         assert actual == [(TimeInForce.GOOD_TILL_DATE, 47_482), (TimeInForce.AT_THE_CLOSE, 0)]
 
 
+async def test_shows_no_book_for_an_unlisted_name_with_the_key_of_a_listed_one(venue, monkeypatch):
+    listed_name, name = "XYZ 270922C03800500", "XYZ 270319P01229500"
+    monkeypatch.setattr(symbols, "_long_names", {})
+    venue.run_command("admin", "list-instrument", listed_name, "--tick-size=1", "--lot-size=1")
+
+    with pytest.raises(LotusError, match="not listed"):
+        async with FeedSubscriber(venue.create_options(1, "feed"), [name]) as subscriber:
+            await subscriber.receive_event()
+    async with FeedSubscriber(venue.create_options(1, "feed"), [listed_name]) as subscriber:
+        assert (await subscriber.receive_event()).symbol == listed_name
+
+
 async def test_keeps_an_unlisted_name_out_of_the_book_of_a_name_with_the_same_key(venue):
     listed_name, name = "XYZ 270922C03800500", "XYZ 270319P01229500"
     venue.run_command("admin", "list-instrument", listed_name, "--tick-size=1", "--lot-size=1")

@@ -4,7 +4,7 @@ use crate::NodeFault;
 use anyhow::{Context, Result, anyhow, ensure};
 use lotus_config::ClusterConfig;
 use lotus_tls::TlsOptions;
-use lotus_types::{PartitionId, Secret};
+use lotus_types::{ParseSymbolError, PartitionId, Secret};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::net::SocketAddr;
@@ -72,6 +72,21 @@ impl std::fmt::Display for SecretRefused {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str("the node refuses the admin secret")
     }
+}
+
+/// Marks the error of a request whose long name has the key of a listed one. No retry can change that.
+#[derive(Debug)]
+pub(crate) struct NameCollision;
+
+impl std::fmt::Display for NameCollision {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the symbol is not listed")
+    }
+}
+
+/// Adds `warning`, which says that the request may have taken effect, unless `error` excludes that.
+pub(crate) fn add_doubt_context(error: anyhow::Error, warning: &'static str) -> anyhow::Error {
+    if error.is::<NameCollision>() { error } else { error.context(warning) }
 }
 
 impl AdminClient {
@@ -207,7 +222,13 @@ impl AdminClient {
             ensure!(status != 404 || !body.is_empty(), UnknownRoute);
             if !status.is_success() {
                 let error = anyhow!("HTTP {status}: {}", String::from_utf8_lossy(&body).trim());
-                return Err(if status == 401 { error.context(SecretRefused) } else { error });
+                return Err(match status.as_u16() {
+                    401 => error.context(SecretRefused),
+                    422 if error.to_string().contains(ParseSymbolError::COLLISION_TEXT) => {
+                        error.context(NameCollision)
+                    }
+                    _ => error,
+                });
             }
             let media_type = head.headers.get("Content-Type");
             let is_binary = media_type.is_some_and(|value| value == BINARY_MEDIA_TYPE);

@@ -1,5 +1,6 @@
 //! Calls the admin API of every node at once.
 
+use crate::admin::NameCollision;
 use crate::nodes::list_members;
 use crate::{AdminClient, map_concurrently};
 use anyhow::{Result, ensure};
@@ -94,20 +95,21 @@ pub(crate) fn call_all_nodes<T: Send>(
     let results = map_concurrently(list_responsive_nodes(config)?, |node| {
         (node.id, call(&AdminClient::for_cluster(config, node.admin_address).with_timeout(timeout)))
     });
-    let (mut answers, mut last_error) = (BTreeMap::new(), None);
+    let (mut answers, mut last_error, mut collision) = (BTreeMap::new(), None, None);
     for (node, result) in results {
         match result {
             Ok(answer) => _ = answers.insert(node, answer),
+            Err(error) if error.is::<NameCollision>() => collision = Some(error),
             Err(error) => last_error = Some(error),
         }
     }
-    match last_error {
-        Some(error) if answers.is_empty() => Err(error.context("no node answers")),
+    match collision.or(last_error.map(|error| error.context("no node answers"))) {
+        Some(error) if answers.is_empty() => Err(error),
         _ => Ok(answers),
     }
 }
 
-/// Calls `attempt` until it succeeds, and returns its last error after `timeout`.
+/// Calls `attempt` until it succeeds, and returns its last error after `timeout`, or a final one.
 pub(crate) fn retry_until<T>(
     timeout: Duration,
     mut attempt: impl FnMut() -> Result<T>,
@@ -115,7 +117,9 @@ pub(crate) fn retry_until<T>(
     let start = Instant::now();
     loop {
         match attempt() {
-            Err(_) if start.elapsed() < timeout => std::thread::sleep(POLL_INTERVAL),
+            Err(error) if start.elapsed() < timeout && !error.is::<NameCollision>() => {
+                std::thread::sleep(POLL_INTERVAL)
+            }
             result => return result,
         }
     }

@@ -3,7 +3,7 @@
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes};
 use crate::standby::retry_on_primary;
 use crate::{AdminClient, fetch_command_ids};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
@@ -91,7 +91,12 @@ pub fn execute_started_action(
             },
         )
     })
-    .context("the command is not confirmed, and may still take effect")?;
+    .map_err(|error| {
+        crate::admin::add_doubt_context(
+            error,
+            "the command is not confirmed, and may still take effect",
+        )
+    })?;
     Ok(counts.values().sum())
 }
 

@@ -125,7 +125,8 @@ pub fn break_trade(
             AdminClient::for_cluster(config, status.nodes[usize::from(leader)].admin_address);
         client.with_timeout(timeout).post_to_replica((partition, "broken-trades"), &request)
     });
-    match response.context("the trade may have been broken; repeat the command")? {
+    let warning = "the trade may have been broken; repeat the command";
+    match response.map_err(|error| crate::admin::add_doubt_context(error, warning))? {
         BreakResponse::Broken(sides) => summarize_break(config, request, &sides),
         BreakResponse::Missing => {
             bail!("the current trading day has no trade {symbol}#{trade_sequence}")

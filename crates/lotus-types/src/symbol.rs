@@ -99,8 +99,13 @@ pub enum ParseSymbolError {
     )]
     Invalid(String),
     /// Two names have the same hash.
-    #[error("the symbol {0:?} has the same key as {1:?}; choose another name")]
+    #[error("the symbol {0:?} {text} {1:?}; choose another name", text = Self::COLLISION_TEXT)]
     Collision(String, String),
+}
+
+impl ParseSymbolError {
+    /// Identifies a [`Collision`](Self::Collision) in the text of a node's answer.
+    pub const COLLISION_TEXT: &str = "has the same key as";
 }
 
 #[inline(always)]

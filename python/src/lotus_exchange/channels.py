@@ -93,6 +93,10 @@ class ChannelSubscriber(Client[Event]):
     def _handle_start(self, channel: Channel) -> None:
         """Handles the resolution of `_start_number` to `channel.next_number`."""
 
+    def _send_first_request(self, connection: Connection, channel: Channel) -> None:
+        """Starts `channel` on `connection`."""
+        connection.send_message(self._create_request(channel))
+
     def _create_request(self, channel: Channel) -> Message:
         return Subscribe(
             partition=channel.partition,
@@ -159,7 +163,7 @@ class ChannelSubscriber(Client[Event]):
             self._connections[address] = None
             self._start_task(self._run_connection(address))
         elif connection := self._connections[address]:
-            connection.send_message(self._create_request(channel))
+            self._send_first_request(connection, channel)
 
     def _move_channel(self, channel: Channel) -> None:
         failed_address, channel.address = channel.address, None
@@ -218,7 +222,7 @@ class ChannelSubscriber(Client[Event]):
             async with self._open_connection(address) as connection:
                 self._connections[address] = connection
                 for channel in self._list_channels(address):
-                    connection.send_message(self._create_request(channel))
+                    self._send_first_request(connection, channel)
                 while True:
                     # A node may disconnect a subscriber that pauses, which loses nothing.
                     await self._wait_until(lambda: len(self._events) < BACKLOG_LENGTH)

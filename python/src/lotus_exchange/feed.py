@@ -18,7 +18,7 @@ from .messages import (
     SnapshotOrder,
     SnapshotRequest,
 )
-from .symbols import encode_symbol
+from .symbols import encode_symbol, is_long_name
 from .values import get_partition
 
 
@@ -55,8 +55,10 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         self.books: dict[str, OrderBook] = {}
         """The books by symbol, after the events that have been received."""
         self._symbols = frozenset(symbols or ())
-        # A caller can give an instrument's name or its key.
-        self._keys = frozenset(map(encode_symbol, self._symbols))
+        # A caller can give an instrument's name or its key. A long name selects only itself.
+        keys = {symbol: encode_symbol(symbol) for symbol in self._symbols}
+        self._keys = frozenset(key for symbol, key in keys.items() if not is_long_name(symbol))
+        self._confirmed_names: set[str] = set()
         self._first_number = 1 if is_from_start else UNKNOWN_NUMBER
         # The incomplete snapshot of each partition.
         self._snapshots: defaultdict[int, list[Snapshot]] = defaultdict(list)
@@ -72,6 +74,12 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
         partitions = set(map(self._get_partition, self._symbols)) or range(partition_count)
         return dict.fromkeys(partitions, self._first_number)
+
+    def _send_first_request(self, connection: Connection, channel: Channel) -> None:
+        # The answers make the messages have the listed name of each key, which can be another.
+        connection.names.confirmed_names = self._confirmed_names
+        connection.state_names(self._list_symbols(channel.partition))
+        super()._send_first_request(connection, channel)
 
     def _create_request(self, channel: Channel) -> Message:
         if channel.next_number != UNKNOWN_NUMBER:
@@ -102,8 +110,10 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         channel = self._channels[message.partition]
         snapshots = self._snapshots.pop(channel.partition, [])
         listed_keys = {encode_symbol(snapshot.symbol) for snapshot in snapshots}
-        symbols = self._list_symbols(channel.partition)
-        if unlisted_symbols := [it for it in symbols if encode_symbol(it) not in listed_keys]:
+        symbols = self._list_symbols(channel.partition) - {it.symbol for it in snapshots}
+        if unlisted_symbols := [
+            it for it in symbols if is_long_name(it) or encode_symbol(it) not in listed_keys
+        ]:
             raise LotusError(f"the symbols {sorted(unlisted_symbols)} are not listed")
         for snapshot in snapshots:
             self._queue_if_subscribed(snapshot)
@@ -111,7 +121,8 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         connection.send_message(self._create_request(channel))
 
     def _queue_if_subscribed(self, event: Snapshot | FeedMessage) -> None:
-        if not self._keys or encode_symbol(event.symbol) in self._keys:
+        symbol = event.symbol
+        if not self._symbols or symbol in self._symbols or encode_symbol(symbol) in self._keys:
             self._queue_event(event)
 
     def _record_delivery(self, event: Snapshot | FeedMessage) -> None:

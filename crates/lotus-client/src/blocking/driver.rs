@@ -11,7 +11,7 @@ use std::{io, net::SocketAddr, time::Duration};
 
 /// The names that one round trip asks for.
 const NAME_BATCH_LENGTH: usize = 1024;
-const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const NAME_ATTEMPT_COUNT: usize = 10;
 
 /// An event that may report the end of a connection.

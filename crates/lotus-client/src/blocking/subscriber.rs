@@ -1,9 +1,10 @@
 //! The blocking market-data subscriber.
 
-use super::{ClientError, compute_reconnect_timeout, driver::Driver};
+use super::driver::{Driver, NAME_RETRY_INTERVAL};
+use super::{ClientError, compute_reconnect_timeout};
 use crate::{
-    Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription, TradePage,
-    TradePageEnd,
+    NameLookup, Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription,
+    TradePage, TradePageEnd,
 };
 use lotus_types::{PartitionId, Symbol};
 use std::time::Duration;
@@ -58,10 +59,39 @@ impl Subscriber {
         symbol: Symbol,
         timeout: Duration,
     ) -> Result<Snapshot, ClientError> {
-        let partition = symbol.get_partition(self.partition_count);
-        match self.fetch_reply(partition, Start::Snapshot(Some(symbol)), timeout)? {
-            Some(SubscriberEvent::Snapshot(snapshot)) => Ok(snapshot),
-            _ => Err(self.driver.create_timeout_error("snapshot", timeout)),
+        let (partition, start_time) =
+            (symbol.get_partition(self.partition_count), self.driver.poller.get_time());
+        let reply = self.fetch_reply(partition, Start::Snapshot(Some(symbol)), timeout)?;
+        let Some(SubscriberEvent::Snapshot(mut snapshot)) = reply else {
+            return Err(self.driver.create_timeout_error("snapshot", timeout));
+        };
+        if !snapshot.instruments.is_empty()
+            && symbol.find_name_hash().is_some()
+            && !self.is_name_listed(symbol, start_time, timeout)?
+        {
+            snapshot.instruments.clear();
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns whether the listed key `symbol` has the name that this process means by it.
+    fn is_name_listed(
+        &mut self,
+        symbol: Symbol,
+        start_time: u64,
+        timeout: Duration,
+    ) -> Result<bool, ClientError> {
+        let find_answer = |state: &SubscriberState, _: &mut _| {
+            state.last_name_check.filter(|check| check.0 == symbol).map(|check| check.1)
+        };
+        loop {
+            // A node whose reference data lags has no name, so the request is repeated.
+            self.driver.update(|state, now| state.request_name(now, symbol));
+            if let Some(is_listed) = self.driver.wait_until(NAME_RETRY_INTERVAL, find_answer)? {
+                return Ok(is_listed);
+            } else if self.driver.get_elapsed_time(start_time) >= timeout {
+                return Err(self.driver.create_timeout_error("instrument name", timeout));
+            }
         }
     }
 

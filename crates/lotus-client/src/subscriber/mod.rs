@@ -41,6 +41,8 @@ pub struct SubscriberState {
     commands: CommandQueue,
     random: Pcg32,
     unknown_keys: crate::names::UnknownKeys,
+    /// The key of the last answer with a name, and whether the process means that name by it.
+    pub(crate) last_name_check: Option<(Symbol, bool)>,
     /// The link that is asked for the channels, until they are known.
     bootstrap_index: Option<usize>,
     /// `None` once stopped.
@@ -83,6 +85,7 @@ impl SubscriberState {
             commands: CommandQueue::default(),
             random: Pcg32::seed_from_u64(options.seed),
             unknown_keys: Default::default(),
+            last_name_check: None,
             bootstrap_index: Some(0),
             next_tick_time: None,
             options,
@@ -300,6 +303,9 @@ impl SubscriberState {
             ServerMessage::Heartbeat { .. } => return Ok(()),
             ServerMessage::InstrumentName { symbol, name } => {
                 self.unknown_keys.record_answer(now, symbol, &name);
+                if !name.is_empty() {
+                    self.last_name_check = Some((symbol, symbol.get_text().as_str() == name));
+                }
                 return Ok(());
             }
             ServerMessage::ChannelInfo { partition, addresses }

@@ -1,4 +1,4 @@
-//! Admin commands with two long names that have the same key.
+//! Commands with two long names that have the same key.
 
 use crate::common::{capture_output, create_command};
 use crate::venue::*;
@@ -34,4 +34,27 @@ fn lists_a_name_after_a_rejected_listing_of_another_with_its_key() {
     run_admin_command(&venue, "list-instrument --tick-size 0.01 --lot-size 1", NAMES[1], 0);
 
     run_admin_command(&venue, "halt", NAMES[1], 0);
+}
+
+#[test]
+fn answers_commands_for_an_unlisted_name_with_a_listed_key_at_once() {
+    let venue = Venue::start();
+    run_admin_command(&venue, "list-instrument --tick-size 0.01 --lot-size 1", NAMES[1], 0);
+    let run_command = |arguments: &str, name, last_arguments: &[&str], exit_code| {
+        let mut command = create_command(&format!("{arguments} --dir"));
+        command.arg(venue.directory.path()).arg(name).args(last_arguments);
+        capture_output(&mut command, exit_code).concat()
+    };
+
+    for (arguments, last_arguments) in [
+        ("book", &[][..]),
+        ("admin break-trade", &["1"]),
+        ("admin cancel-order --session 1", &["1"]),
+    ] {
+        let error = run_command(arguments, NAMES[0], last_arguments, 1);
+
+        let is_definite = error.contains("is not listed") || error.contains("has no open order");
+        assert!(is_definite && !error.contains(" may "), "{error}");
+    }
+    run_command("book", NAMES[1], &[], 0);
 }
