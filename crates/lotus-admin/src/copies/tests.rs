@@ -59,10 +59,10 @@ fn opens_a_day_that_its_partitions_started_in_different_clusters() {
 fn opens_a_part_that_a_restore_has_linked_for_only_some_partitions() {
     let archive = tempfile::tempdir().unwrap();
     let parts = ["old/part", "new/part"].map(|name| archive.path().join(name));
-    for (part, owner) in parts.iter().zip(0..) {
+    for (part, owner) in parts.iter().zip(1..) {
         let version = ProtectionCommand::SetReferenceVersion([owner; 16], 1);
         let commands = vec![Command::StartFormat2, Command::Protection(version)];
-        write_copy(part, &format!("partition-{owner}-of-2-node-0"), owner, commands);
+        write_copy(part, &format!("partition-{}-of-2-node-0", owner - 1), owner, commands);
     }
     let name = "partition-0-of-2-node-0";
 

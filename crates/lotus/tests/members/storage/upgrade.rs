@@ -421,6 +421,7 @@ fn upgrades_no_node_of_format_3_while_a_record_of_format_1_has_no_row() {
             if is_complete { Ok(text) } else { Err(text) }
         })
     });
+    std::thread::sleep(std::time::Duration::from_secs(2));
     cluster.stop().unwrap();
     for text in logs {
         assert!(text.contains("such as instrument OLD, session 3;"), "{text}");
