@@ -102,7 +102,6 @@ impl State {
             self.write_latency.record_interval(write.start_time, context.get_time());
             self.writer.complete_write(write);
         }
-        if take_job_result(&mut self.marker_update)?.is_some() { self.writer.confirmed = self.writer.marked_position; }
         let durable_ticket = self.writer.get_durable_ticket();
         self.waiters.complete_appends(durable_ticket, context.get_time());
         for mirror in &mut self.mirrors {
@@ -117,6 +116,7 @@ impl State {
         if let Some(()) = take_job_result(&mut self.sync)? {
             self.writer.complete_sync();
         }
+        take_job_result(&mut self.marker_update)?;
         Ok(())
     }
 
@@ -133,7 +133,7 @@ impl State {
         }
         self.disk.set_awaiting_checkpoints(self.writer.is_awaiting_checkpoints());
         if self.writer.is_end_marker_outdated()
-            && now >= *self.marker_update_time.get_or_insert(if *crate::log::writer::MODE == 1 { now } else { now + MARKER_UPDATE_DELAY })
+            && now >= *self.marker_update_time.get_or_insert(now + MARKER_UPDATE_DELAY)
             && self.marker_update.is_none()
         {
             let update = self.writer.start_marker_update();

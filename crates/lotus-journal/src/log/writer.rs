@@ -29,7 +29,6 @@ const MAX_WRITE_SIZE: usize = 1 << 20;
 /// Capacity that the queue of unwritten records starts with and shrinks back to.
 const QUEUE_CAPACITY: usize = 2 << 20;
 
-pub(crate) static MODE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("MODE").map_or(0, |it| it.parse().unwrap()));
 struct UsedSegment {
     segment: Segment,
     /// Stream position after the segment's last frame.
@@ -41,7 +40,6 @@ struct UsedSegment {
 struct Prefix {
     end_position: u64,
     replay_position: u64,
-    stated: u64,
 }
 
 pub(crate) struct LogWriter {
@@ -49,7 +47,7 @@ pub(crate) struct LogWriter {
     factory: SegmentFactory,
     end_marker: EndMarker,
     /// The synced position that the end marker states, or that a task is writing to it.
-    pub marked_position: u64,
+    marked_position: u64,
     schedule: CheckpointSchedule,
     pub append_indexes: AppendIndexes,
 
@@ -70,8 +68,6 @@ pub(crate) struct LogWriter {
     is_preparing: bool,
 
     submitted_position: u64,
-    pub confirmed: u64,
-    is_second: bool,
     /// The writes after `completed`, in order, and whether each has completed.
     writes: VecDeque<(Prefix, bool)>,
     completed: Prefix,
@@ -92,7 +88,7 @@ impl LogWriter {
         let options = factory.options;
         let segment_size = options.segment_size as usize;
         let write_depth =
-            if options.durability == Durability::Synced { options.write_depth + usize::from(*MODE == 3) } else { 1 };
+            if options.durability == Durability::Synced { options.write_depth } else { 1 };
         let new_buffer =
             |_| AlignedBuffer::new(MAX_WRITE_SIZE.min(segment_size), options.block_size);
         // Filled with a non-zero byte, so that its pages are faulted in now.
@@ -115,7 +111,7 @@ impl LogWriter {
             next_generation: segments.last().expect("a log has segments").generation + 1,
             spare_segments: segments.into(),
             is_preparing: false,
-            submitted_position: 0, confirmed: 0, is_second: false,
+            submitted_position: 0,
             writes: VecDeque::with_capacity(write_depth),
             completed: Prefix::default(),
             synced: Prefix::default(),
@@ -130,7 +126,7 @@ impl LogWriter {
     }
 
     pub fn get_durable_ticket(&self) -> Ticket {
-        Ticket(match *MODE { 1 => self.confirmed, 2 => self.completed.stated, _ => self.completed.end_position })
+        Ticket(self.completed.end_position)
     }
 
     pub fn is_checkpoint_due(&self, group: GroupId) -> bool {
@@ -180,8 +176,7 @@ impl LogWriter {
 
     /// Returns whether [`start_write`](Self::start_write) would return a write.
     pub fn can_start_write(&self) -> bool {
-        (self.get_queued_length() > 0 || (*MODE == 2 && self.completed.stated < self.completed.end_position))
-            && (*MODE != 3 || self.is_second || self.writes.is_empty()) && !self.free_buffers.is_empty() && self.has_space()
+        self.get_queued_length() > 0 && !self.free_buffers.is_empty() && self.has_space()
     }
 
     fn has_space(&self) -> bool {
@@ -190,7 +185,7 @@ impl LogWriter {
 
     /// Returns one write of as much of the queue as fits, and calls `notify_due` for each group
     /// whose checkpoint has become due.
-    pub fn start_write(&mut self, mut notify_due: impl FnMut(GroupId)) -> Option<LogWrite> {
+    pub fn start_write(&mut self, notify_due: impl FnMut(GroupId)) -> Option<LogWrite> {
         if !self.can_start_write() {
             return None;
         }
@@ -216,9 +211,6 @@ impl LogWriter {
             (compute_framed_length(offset, length) + parity_length).next_multiple_of(alignment)
         };
         let write_length = get_write_length(payload_length);
-        let has_parity = has_parity && payload_length > 0;
-        let is_first_copy = *MODE == 3 && !self.is_second;
-        self.is_second = is_first_copy;
 
         let header = FrameHeader {
             position: self.submitted_position,
@@ -237,21 +229,16 @@ impl LogWriter {
             active.segment.codec.encode_parity(output, offset, header.position, payload);
         }
 
-        if payload_length == 0 {
-            active.segment.codec.seal_frame(&mut output[..crate::format::FRAME_HEADER_SIZE], offset, header);
-        }
-        let payload_length = if is_first_copy { 0 } else { payload_length };
         self.write_offset += write_length as u64;
         self.submitted_position += payload_length as u64;
         let end_position = self.submitted_position;
         active.end_position = end_position;
         let file = active.segment.file.clone();
         self.writes
-            .push_back((Prefix { end_position, replay_position: header.replay_position, stated: header.synced_position }, false));
+            .push_back((Prefix { end_position, replay_position: header.replay_position }, false));
         self.consume_queue(payload_length);
         self.factory.directory.pacing.add_live_write(payload_length);
 
-        if payload_length == 0 { self.schedule.add_used_bytes(write_length as u64, &mut notify_due); }
         let append_bytes = self.queued_append_bytes.min(payload_length);
         if append_bytes > 0 {
             self.queued_append_bytes -= append_bytes;
