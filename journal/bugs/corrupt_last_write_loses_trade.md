@@ -25,3 +25,20 @@ Verdict: holds in part.
 - For one synced write before each acknowledgement, the argument holds, also for two or more sectors of a longer write: the first run then loses power during that write, and must trade on. More parity only raises the count. A record that is written ahead, or beside the entry in the same sync, is equal in both runs.
 - The loss of only the *last* write has the fix that is named above, a second sync. It moves the bound from one reverted write to two, for a sync on every commit, and was not built.
 - What no design survives: two disks that revert everything that they have synced since the order arrived.
+
+## A second write, built and measured
+
+No form avoids a second write. If an acknowledgement needs only one write on each disk, reverting it leaves the bytes of a power loss before it. A record that is written ahead is in both runs, and treating it as damage would stop every partition after a power cut under load.
+The commit "Prototype three forms of a second write before each acknowledgement" has the three that remain, and the next one removes them. `lotus bench` ran three nodes with 3,000 requests/s on one shared, busy disk, four times each in turn, with no violation.
+
+| Form | Median response in each run, ms | The tester's script |
+|---|---|---|
+| One write, as today | 1.68, 0.76, 1.05, 0.89 | loses the trade |
+| A copy in the next block, written concurrently | 1.27, 1.31, 1.32, 1.94 | loses the trade |
+| Then an empty frame that states the synced position | 1.43, 1.64, 2.44, 1.72 | loses the trade |
+| Then the update of `log/end` | 2.12, 2.27, 3.80, 2.36 | cannot set up its case, because it requires that file to be unchanged |
+
+Without that requirement, the last form makes the partition wait, and for the right reason: the marker is beyond the log. If the script also reverts the marker, the trade is lost again.
+The first two forms fail because the script reverts everything in the segment since the order arrived, which is what a disk with a volatile cache does.
+
+**None was kept.** They add about 35%, 75% and 140% to the median of every acknowledgement, and each only changes the number of writes that two disks must revert from one to two, within about a millisecond. A disk that ignores a sync loses both.
