@@ -354,6 +354,10 @@ impl Generator {
             .map(|it| it.sides[0].execution.price);
         let reference_price =
             self.select_value(&[last_price, last_price, book.get_reference_price()]);
+        // An anchor that this trade has not set comes from a price that the break leaves.
+        let anchor_price = book.get_anchor().map(|(price, _)| price);
+        let reference_price =
+            reference_price.or(anchor_price.filter(|&price| price != sides[0].execution.price));
         let change = TradeBreak {
             trade_sequence: sides[0].execution.trade_sequence,
             last_price,
