@@ -31,7 +31,9 @@ While a command that can change the operator's limits, the rules or the market p
 | Decide exactly once nothing in the instrument is in flight | A busy instrument never gets there |
 | Refuse only if the applied state shows a shortage of credit | It misses the shortages that requests in flight cause |
 
-- **Cost.** Before the finalization, a firm with a credit limit that quotes in a book with a very high offer must use a limit price or another self-trade prevention there. A book with over 1,024 offers or stops counts as having the firm's.
+- **Cost.** Before the finalization, a firm with a credit limit that quotes in a book with a very high offer must use a limit price or another self-trade prevention there. A book with over 1,024 offers counts as having one of a firm with over 1,024 orders.
   The leader decodes each request's action meanwhile. From version 5 on, an order pays one test of a pointer.
+- **First attempt.** It searched only the book, and assumed both kinds of offer after 1,024 offers or stops. The independent test of credit showed that this refused a firm without any order. The stop sales now have an index by limit
+  price, and the firm's orders are searched first. `finds_the_own_and_the_high_offers_of_a_large_book_or_a_large_firm` covers that.
 - **Test.** `admits_no_purchase_that_depends_on_a_cache_behind_random_pending_commands` in `lotus-ledger` compares each admitted purchase with a replica without caches.
   `refuses_only_a_market_purchase_that_can_depend_on_a_cache_until_the_finalization` in `lotus-sim` covers the leader.

@@ -202,14 +202,6 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.store.iterate_orders_from(start)
     }
 
-    /// Returns the resting offers above `price`, in priority order.
-    pub fn iterate_offers_above(&self, price: Price) -> impl Iterator<Item = RestingOrder> {
-        let (ladder, first_price) =
-            (self.store.get_ladder(Side::Sell), price.min(Price::MAX).0 + 1);
-        let levels = self.store.pool.levels.iterate_levels(ladder, Some(Price(first_price)), None);
-        levels.flat_map(|level| self.store.iterate_queue(level.head))
-    }
-
     pub(crate) fn find_slot(&self, session: SessionId, order_id: OrderId) -> Option<u32> {
         self.store.find_slot(self.store.create_key(session, order_id))
     }

@@ -37,6 +37,7 @@ mod hash_index;
 mod ladder;
 mod maker_scan;
 mod matching;
+mod offer_search;
 mod order;
 mod owners;
 mod pool;

@@ -235,6 +235,34 @@ impl OwnerIndex {
         groups.map(|(&key, &list)| (key, self.lists[list].head))
     }
 
+    /// Returns whether `firm` has a sale in `book`, or `None` if it has over `max_visit_count`
+    /// ungrouped orders and sessions.
+    pub fn find_firm_sale(
+        &self,
+        orders: &Arena<QueuedOrder>,
+        (firm, book): (FirmId, BookIndex),
+        max_visit_count: usize,
+    ) -> Option<bool> {
+        let has_group = |is_day| {
+            let get_key = |book| create_group_key(Owner::Firm(firm), (Side::Sell, is_day), book);
+            self.iterate_groups(get_key(book)..get_key(book + 1)).next().is_some()
+        };
+        if has_group(true) || has_group(false) {
+            return Some(true);
+        }
+        let lists = self.pending_lists.get(&firm).into_iter().flatten();
+        let find_next = |&link: &u32| (link < LIST_TAG).then(|| orders[link].owner_next);
+        let mut links =
+            lists.flat_map(|&list| std::iter::successors(Some(self.lists[list].head), find_next));
+        let has_sale = links.by_ref().take(max_visit_count).any(|link| {
+            charge_reductions(1);
+            link < LIST_TAG
+                && (orders[link].firm, orders[link].book, orders[link].side)
+                    == (firm, book, Side::Sell)
+        });
+        (has_sale || links.next().is_none()).then_some(has_sale)
+    }
+
     /// Returns whether `owner`, whose orders must be grouped, has any.
     pub fn has_orders(&self, owner: Owner) -> bool {
         self.iterate_groups(create_owner_keys(owner)).next().is_some()

@@ -49,14 +49,16 @@ pub(crate) struct WaitingOrders {
     auction_ladders: BTreeMap<(BookIndex, WaitingClass, bool), Ladder>,
     /// The stops by book, whether it is a sale, the rank of the stop price and the reference.
     pub by_trigger: BTreeMap<(BookIndex, bool, u64, Sequence), u32>,
+    /// The stop sales by book, limit price and reference.
+    pub by_sale_limit: BTreeMap<(BookIndex, lotus_types::Price, Sequence), u32>,
     by_reference: BTreeMap<(BookIndex, WaitingClass, Sequence), u32>,
 }
 
 impl WaitingOrders {
     pub fn new() -> Self {
         let stop_ladder = Ladder::new(Ladder::create_id(BookIndex::MAX >> 2, Side::Sell, None));
-        let (auction_ladders, by_trigger, by_reference) = Default::default();
-        Self { stop_ladder, auction_ladders, by_trigger, by_reference }
+        let (auction_ladders, by_trigger, by_sale_limit, by_reference) = Default::default();
+        Self { stop_ladder, auction_ladders, by_trigger, by_sale_limit, by_reference }
     }
 
     /// Returns the ladder of a waiting order, which is created if it does not exist.
@@ -87,6 +89,9 @@ impl WaitingOrders {
         if let price @ 1.. = order.options.terms.stop_price.0 {
             let rank = if is_sale { !price } else { price };
             set_entry(&mut self.by_trigger, (book, is_sale, rank, order.reference), slot);
+            if is_sale {
+                set_entry(&mut self.by_sale_limit, (book, order.price, order.reference), slot);
+            }
         } else if self
             .find_ladder(book, class, order.side)
             .is_some_and(|it| it.get_best_price().is_none())

@@ -24,8 +24,6 @@ use lotus_types::{
 
 /// Instruments whose indexes are equal modulo this number share one [`OfferSummary`].
 const SUMMARY_COUNT: usize = 1024;
-/// A book with more offers, or more stops, is assumed to have any.
-const MAX_SEARCHED_ORDER_COUNT: usize = 1024;
 
 /// An upper bound of the sales that were sequenced for some instruments.
 #[derive(Clone, Copy, Default)]
@@ -113,10 +111,10 @@ impl PurchaseGuard {
             (is_unprepared || self.credit_batch > batches.applied) && ledger.continuation.is_none()
         });
         let (has_own_offer, has_higher_offer) = searched_price.map_or((true, true), |price| {
-            let has_higher_offer = may_have_offer(book, price, None);
+            let has_higher_offer = book.has_offer_above(price);
             let is_needed = has_higher_offer
                 || self.iterate_summaries(command.instrument).any(|it| it.max_price > price);
-            (!is_needed || may_have_offer(book, Price(0), Some(firm)), has_higher_offer)
+            (!is_needed || book.may_have_offer(firm), has_higher_offer)
         });
         let applied_batch = batches.applied;
         PurchaseCheck { applied_batch, max_price, is_unprepared, has_own_offer, has_higher_offer }
@@ -219,16 +217,4 @@ impl PurchaseGuard {
             _ => {}
         }
     }
-}
-
-/// Returns false if `book` has no offer or stop sale with a limit above `price`, of `firm` or else of any.
-fn may_have_offer(book: BookRef, price: Price, firm: Option<FirmId>) -> bool {
-    let offers = book.iterate_offers_above(price).enumerate();
-    offers.chain(book.iterate_stops().enumerate()).any(|(index, order)| {
-        charge_reductions(1);
-        index == MAX_SEARCHED_ORDER_COUNT
-            || order.side == Side::Sell
-                && order.price > price
-                && firm.is_none_or(|it| it == order.firm)
-    })
 }

@@ -173,6 +173,47 @@ fn admits_a_purchase_before_rules_version_5_unless_every_condition_of_a_divergen
 }
 
 #[test]
+fn finds_the_own_and_the_high_offers_of_a_large_book_or_a_large_firm() {
+    let create_stop_sale = |order_id, price: u64| {
+        let terms = OrderTerms { stop_price: Price(Price::SCALE), ..OrderTerms::NONE };
+        let options = OrderOptions { terms, ..OrderOptions::NONE };
+        create_new(order_id, (Side::Sell, price * Price::SCALE, 1), Day, options)
+    };
+    let stops = Vec::from_iter((10..1100).map(|id| (20, create_stop_sale(id, 90))));
+    let offers = Vec::from_iter((10..1100).map(|id| (20, create_offer(id, 90, 1))));
+    let own_bids = Vec::from_iter((10..1100).map(|id| (10, create_quote(id, Side::Buy, 1))));
+    let (own_offer, high_offer) = ((10, create_offer(1, 90, 1)), (20, create_offer(1, 101, 1)));
+    let (own_stop, high_stop) = ((10, create_stop_sale(1, 90)), (20, create_stop_sale(1, 101)));
+    for (name, orders) in [("stops", stops), ("offers", offers), ("own bids", own_bids)] {
+        for (last_orders, expected) in [
+            (&[own_offer][..], true),
+            (&[high_offer], true),
+            (&[own_offer, high_stop], false),
+            (&[own_stop, high_offer], false),
+        ] {
+            let limits = RiskLimits {
+                max_order_notional: 10_000,
+                max_traded_notional: 1_000_000,
+                ..Default::default()
+            };
+            let mut replay = create_market_of_version(4, TradingRules::default(), limits);
+            let requests = orders.iter().chain(last_orders);
+            apply_commands(&mut replay, requests.map(|it| create_request(it.0, 0, it.1)));
+            assert_eq!(replay.books.pool.get_order_count(), orders.len() + last_orders.len());
+            let log = &mut GuardedLog::new(replay);
+
+            let actual = [false, true].map(|is_grouped| {
+                let owner = lotus_book::Owner::Firm(FirmId(1));
+                while is_grouped && !log.replay.books.pool.group_orders(owner) {}
+                log.admits_purchase(&log.create_purchase(100).1)
+            });
+
+            assert_eq!(actual, [expected; 2], "{last_orders:?} after the {name}");
+        }
+    }
+}
+
+#[test]
 fn admits_no_purchase_that_depends_on_a_cache_behind_random_pending_commands() {
     use rand::{Rng, SeedableRng};
     let mut purchase_counts = [0; 2];
