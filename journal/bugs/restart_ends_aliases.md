@@ -28,7 +28,7 @@ A client usually restarts at the same node, because the libraries choose the fir
 
 ## A restart at another node
 
-From cluster version 5, the gateway also sends those replaces to their partitions when the connection ends, or when the partition's stream next opens. The leader logs
+From cluster version 5, the gateway also sends those replaces to their partitions when the connection ends, and again on each new stream until the partition has [confirmed them](leader_failure_drops_refused_replaces.md). The leader logs
 `RecordFailedReplaces`, and the ledger keeps each new id with its live order, like that of a rejected replace. It only ever turns `UnknownOrder` into [the ambiguous refusal](reconnect_refuses_alias_cancel.md#the-final-refusal).
 
 - **Two further cases** had the same wrong answer, and are fixed: a rejected replace of a refused one's new id, and a refused replace on the new connection that names an alias of the old one.

@@ -267,7 +267,7 @@ pub enum Upstream {
     MassQuote(lotus_types::FirmId, u64, Box<lotus_ledger::QuoteCommand>),
     /// Measures the queueing on the stream. It holds the time of the gateway's clock.
     Ping(u64),
-    /// From cluster version 5: the refused replaces of a connection that has ended. It has no answer.
+    /// From cluster version 5: the refused replaces of a connection that has ended.
     FailedReplaces(Box<lotus_ledger::FailedReplaces>),
     /// From cluster version 5: the encoding of one member request or `MassQuote`, after the long names
     /// in it that the gateway does not know as listed.
@@ -372,6 +372,13 @@ pub enum Downstream {
         last_report_number: u64,
         /// The bound.
         last_request: lotus_types::LastLabeledRequest,
+    },
+    /// Answers [`Upstream::FailedReplaces`] once it is applied.
+    FailedReplacesRecorded {
+        /// The session of the replaces.
+        session: SessionId,
+        /// That of their connection.
+        login_epoch: u64,
     },
 }
 

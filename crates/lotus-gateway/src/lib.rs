@@ -120,7 +120,7 @@ pub struct Gateway {
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
     /// The watchdog empties it.
     drop_queue: RefCell<drop_queue::DropQueue>,
-    unsent_replaces: RefCell<aliases::UnsentReplaces>,
+    unrecorded_replaces: RefCell<aliases::UnrecordedReplaces>,
     listing: RefCell<moves::GatewayListing>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
     /// The connections whose login is being checked, by session and token. They are not in `directory`.
@@ -200,7 +200,7 @@ impl Gateway {
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
             drop_queue: RefCell::default(),
-            unsent_replaces: RefCell::default(),
+            unrecorded_replaces: RefCell::default(),
             listing: moves::GatewayListing::new(address_book).into(),
             fix_context: RefCell::default(),
             pending_logons: RefCell::default(),

@@ -204,6 +204,9 @@ impl Router {
                 let credits = &self.gateway.credits[usize::from(partition.0)];
                 credits.handle_pong(Time(send_time), dominant_firm, self.gateway.system.get_time());
             }
+            Downstream::FailedReplacesRecorded { session, login_epoch } => {
+                self.gateway.remove_failed_replaces(partition, (login_epoch, session))
+            }
             Downstream::Closed => self.gateway.close_route(partition),
         }
     }
@@ -221,7 +224,7 @@ impl Router {
     }
 
     fn handle_open(&self, partition: PartitionId, is_complete: bool) {
-        self.gateway.send_failed_replaces(partition);
+        self.gateway.resend_failed_replaces(partition);
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
         self.publish_route_count();

@@ -101,8 +101,9 @@ pub enum Command {
     ContinueJobs(Box<[crate::JobKey]>),
     /// From rules version 5: supplies what the earlier rules have not stored about the current day.
     CompleteUpgrade(Box<crate::UpgradeCommand>),
-    /// From rules version 5: keeps the new ids of an ended connection's refused replaces.
-    RecordFailedReplaces(Box<crate::FailedReplaces>),
+    /// From rules version 5: keeps the new ids of an ended connection's refused replaces, and tells
+    /// the gateway.
+    RecordFailedReplaces(GatewayId, Box<crate::FailedReplaces>),
     /// From rules version 5: [`Command::RejectUnlisted`] with the long name, which its report repeats.
     RejectUnlistedName(Box<(StatedName, RequestCommand)>),
     /// From rules version 5: a [`Command::MassQuote`] whose entries in these names are rejected as

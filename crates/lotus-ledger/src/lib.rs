@@ -332,8 +332,9 @@ impl Ledger {
             Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
             Command::Credit(ref command) => self.apply_credit_command(command, step),
             Command::CompleteUpgrade(ref command) => self.apply_upgrade_command(command, step),
-            Command::RecordFailedReplaces(ref command) => {
-                self.record_failed_replaces(command, step)?
+            Command::RecordFailedReplaces(gateway, ref command) => {
+                self.record_failed_replaces(command, step)?;
+                step.sink.handle_failed_replaces(gateway, command);
             }
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);

@@ -98,6 +98,8 @@ pub trait OutputSink {
     fn handle_claim(&mut self, _gateway: GatewayId, _: ReportClaim, _: Result<(), AttachError>) {}
     /// Any connection of `session` at `gateway` that `winner` outranks must close.
     fn handle_supersede(&mut self, _gateway: GatewayId, _session: SessionId, _winner: Login) {}
+    /// The failed replaces from this gateway were recorded.
+    fn handle_failed_replaces(&mut self, _gateway: GatewayId, _: &crate::FailedReplaces) {}
     /// A register was read or written for this gateway.
     fn handle_checkpoint(&mut self, _gateway: GatewayId, _reply: CheckpointReply) {}
     /// A gateway's fence started a new epoch. With `has_pending_outcome`, one of its earlier requests

@@ -268,6 +268,15 @@ impl OutputSink for LiveSink<'_> {
         self.send_item(gateway, &create_decline(command, reason));
     }
 
+    fn handle_failed_replaces(
+        &mut self,
+        gateway: GatewayId,
+        replaces: &lotus_ledger::FailedReplaces,
+    ) {
+        let (session, login_epoch) = (replaces.session, replaces.login_epoch);
+        self.send_item(gateway, &Downstream::FailedReplacesRecorded { session, login_epoch });
+    }
+
     fn handle_used_request_id(&mut self, gateway: GatewayId, command: &RequestCommand) {
         self.meter.add_charge(command.session);
         let reason = DeclineReason::Invalid(lotus_types::RejectReason::DuplicateRequestId);

@@ -10,19 +10,18 @@ use crate::Gateway;
 use crate::member::Member;
 use lotus_frames::Upstream;
 use lotus_ledger::{FailedReplace, FailedReplaces};
-use lotus_types::{OrderId, PartitionId, Request, Symbol, charge_reductions};
+use lotus_types::{OrderId, PartitionId, Request, SessionId, Symbol, charge_reductions};
 use std::collections::BTreeMap;
 
-/// The ended connections whose replaces wait for one partition's stream. Overflow drops the newest.
-const MAX_UNSENT_COUNT: usize = 1024;
+/// The ended connections whose replaces one partition has yet to record. Overflow drops the oldest.
+const MAX_UNRECORDED_COUNT: usize = 1024;
 /// The requests in flight that are examined when a connection ends.
 const MAX_SCAN_COUNT: usize = 256;
-
-/// The failed replaces that wait for each partition's stream to open.
-pub(crate) type UnsentReplaces = BTreeMap<PartitionId, Vec<FailedReplaces>>;
-
 /// Only the last refused replaces are passed on, which bounds what a node keeps for a session.
 const MAX_REFUSED_COUNT: usize = 64;
+
+/// The failed replaces that each partition has yet to record, by login epoch and session.
+pub(crate) type UnrecordedReplaces = BTreeMap<PartitionId, BTreeMap<(u64, SessionId), Upstream>>;
 
 impl Aliases {
     /// Records that `request` has had no effect, and that the ledger may not know its order.
@@ -65,14 +64,34 @@ impl Aliases {
 }
 
 impl Gateway {
-    /// Sends the replaces that wait for `partition`, if its stream is open.
-    pub(crate) fn send_failed_replaces(&self, partition: PartitionId) {
-        let Some(stream) = self.routes[usize::from(partition.0)].get().get_stream() else { return };
-        let items = self.unsent_replaces.borrow_mut().remove(&partition);
-        for item in items.into_iter().flatten() {
-            charge_reductions(1 + item.replaces.len() / 8);
-            self.send_upstream(partition, stream, &Upstream::FailedReplaces(Box::new(item)));
+    /// Sends `replaces` if the stream to `partition` is open, and keeps them until it has recorded them.
+    fn submit_failed_replaces(&self, partition: PartitionId, replaces: FailedReplaces) {
+        let key = (replaces.login_epoch, replaces.session);
+        let item = Upstream::FailedReplaces(Box::new(replaces));
+        if let Some(stream) = self.routes[usize::from(partition.0)].get().get_stream() {
+            self.send_upstream(partition, stream, &item);
         }
+        let mut partitions = self.unrecorded_replaces.borrow_mut();
+        let items = partitions.entry(partition).or_default();
+        if items.len() == MAX_UNRECORDED_COUNT {
+            items.pop_first();
+        }
+        items.insert(key, item);
+    }
+
+    /// Sends the replaces that `partition` has yet to record on its new stream.
+    pub(crate) fn resend_failed_replaces(&self, partition: PartitionId) {
+        let Some(stream) = self.routes[usize::from(partition.0)].get().get_stream() else { return };
+        let items = self.unrecorded_replaces.borrow().get(&partition).cloned();
+        for item in items.into_iter().flat_map(BTreeMap::into_values) {
+            charge_reductions(2);
+            self.send_upstream(partition, stream, &item);
+        }
+    }
+
+    pub(crate) fn remove_failed_replaces(&self, partition: PartitionId, key: (u64, SessionId)) {
+        let mut partitions = self.unrecorded_replaces.borrow_mut();
+        partitions.entry(partition).or_default().remove(&key);
     }
 }
 
@@ -127,13 +146,10 @@ impl Member {
             gateway.hub.store_refused_ids(session, ids);
         }
         for (partition, replaces) in partitions {
-            let mut unsent_replaces = gateway.unsent_replaces.borrow_mut();
-            let items = unsent_replaces.entry(partition).or_default();
-            if items.len() < MAX_UNSENT_COUNT {
-                items.push(FailedReplaces { session, login_epoch, replaces });
-            }
-            drop(unsent_replaces);
-            gateway.send_failed_replaces(partition);
+            gateway.submit_failed_replaces(
+                partition,
+                FailedReplaces { session, login_epoch, replaces },
+            );
         }
     }
 

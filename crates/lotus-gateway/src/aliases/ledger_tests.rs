@@ -116,7 +116,7 @@ impl Connection {
         let login_epoch = self.login_token;
         let command = FailedReplaces { session: SESSION, login_epoch, replaces };
         let new_ids = command.replaces.iter().map(|it| it.new_order_id.0).collect();
-        self.apply_command(Command::RecordFailedReplaces(command.into()));
+        self.apply_command(Command::RecordFailedReplaces(GatewayId(0), command.into()));
         new_ids
     }
 

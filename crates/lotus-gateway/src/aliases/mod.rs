@@ -10,7 +10,7 @@ mod exhaustion;
 mod handover;
 mod id_filter;
 
-pub(super) use handover::UnsentReplaces;
+pub(super) use handover::UnrecordedReplaces;
 use id_filter::{IdFilter, REBUILD_INTERVAL};
 use lotus_ledger::renames::{LinkData, LinkKey, Links, NewIdState};
 use lotus_types::{Action, OrderId, Report, ReportKind, Request, RequestId, Symbol};

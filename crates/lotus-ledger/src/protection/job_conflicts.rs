@@ -390,7 +390,7 @@ impl Ledger {
             | Command::SetPermissions(_)
             | Command::Credit(_)
             | Command::CompleteUpgrade(_)
-            | Command::RecordFailedReplaces(_)
+            | Command::RecordFailedReplaces(..)
             | Command::Checkpoint(..)
             | Command::CheckClaim(..)
             | Command::Expire(_)

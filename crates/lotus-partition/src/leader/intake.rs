@@ -154,7 +154,7 @@ impl Intake<'_> {
             }
             (Upstream::FailedReplaces(replaces), Some(_)) => {
                 if ledger.get_rules_version() >= 5 {
-                    self.leader.propose_command(&Command::RecordFailedReplaces(replaces));
+                    self.leader.propose_command(&Command::RecordFailedReplaces(gateway, replaces));
                 }
             }
             (Upstream::CheckClaim(claim), Some(_)) => {

@@ -128,15 +128,20 @@ fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
 
 #[test]
 fn refuses_a_restarted_clients_cancel_of_a_replace_that_the_same_node_has_refused() {
-    cancel_refused_replace_after_restart(GATEWAYS[0]);
+    cancel_refused_replace_after_restart(GATEWAYS[0], false);
 }
 
 #[test]
 fn refuses_a_restarted_clients_cancel_of_a_replace_that_another_node_has_refused() {
-    cancel_refused_replace_after_restart(GATEWAYS[1]);
+    cancel_refused_replace_after_restart(GATEWAYS[1], false);
 }
 
-fn cancel_refused_replace_after_restart(gateway: usize) {
+#[test]
+fn refuses_a_restarted_clients_cancel_of_a_replace_whose_connection_has_ended_in_a_failover() {
+    cancel_refused_replace_after_restart(GATEWAYS[1], true);
+}
+
+fn cancel_refused_replace_after_restart(gateway: usize, has_failover: bool) {
     run_connected(set_default_limits, |simulation, mut connection| {
         let symbol = simulation.plan.probe_symbols[0];
         connection.send_requests(
@@ -151,8 +156,12 @@ fn cancel_refused_replace_after_restart(gateway: usize) {
         connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
         connection.send_requests(simulation, 5, [(symbol, create_cancel(5))]);
         connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        if has_failover {
+            let node = super::logins::find_leader(simulation, 0);
+            simulation.start_fault(&Fault::Pause { nodes: vec![node] });
+        }
         connection.close(simulation);
-        simulation.run_for(ROUND_TRIP)?;
+        simulation.run_for(if has_failover { 100 * ROUND_TRIP } else { ROUND_TRIP })?;
         let mut restarted = Connection::log_in(simulation, gateway, 2);
         restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
 
