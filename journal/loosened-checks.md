@@ -120,3 +120,34 @@ It now allows 9 for each started 800 ms, and 3 more. That is the same for a shor
 
 Cluster seed 712340 reported an exit that an injected failure had caused: one shard got the error while the first was paused for the whole fault, and only the first recorded the fault.
 An exit is now also excused if the disk has really returned an error to that process. Other changes moved the seed before it could be replayed with this one.
+
+## Last review before 0.5.0
+
+The review was independent of these changes. It read the tests and the code, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` raises the operator's limit instead of the member's | **Weaker.** The old case can no longer occur, but its point was a peer that sends no `LimitCheck`, and the operator's reduction makes it send one. The test no longer covers the cause of [finalization_stops_collecting_credit_deficit](bugs/finalization_stops_collecting_credit_deficit.md), which has no other. That fix is intact. |
+| The expected failure of `damaged_survivor_rebuilds_forever` became two tests of a refusal | **Weaker, and the bug is only narrowed.** The command refuses only if no other running replica has an entry. Beside one whose entries do not fill the gap it proceeds, and the rebuild still cannot end. No test shows that. |
+| The script `retention_cannot_free_full_standby` became a simulated test | **Weaker.** It stops trading before the disks fill, and frees them itself before it expects the site to follow. A backlog that exceeds what the cut frees still stops that site. |
+| The sequential model of aliases excuses an ambiguous refusal by the gateway's own chain, and by the replaces that the gateway logs | **Weaker in that respect:** a wrong id in either excuses itself, if the model expects no order. It is stricter in telling the final refusal from the retryable one, and each short history now ends with a new login. |
+| The script `restart_ends_aliases` loses the replace instead of having it refused | As strict for the proven part, and the old case is its control and a simulated test. [The limits of 8 and 64 ids](bugs/restart_ends_aliases.md#second-reading) have no expected failure. |
+| The script `upgrade_keeps_deleted_rows` also passes through 0.4.0 | As strict. Its old case is fixed, and has a test with real nodes that needs no earlier binary. |
+| `check_layout` waits until a leader has committed its five voters (cluster seed 208) | The check was wrong: it stopped two of three voters. It now demands more before it calls a cluster healthy, within the same timeout. |
+| The simulated operator votes for former voters | Justified by [the fix](bugs/healing_skips_reported_command.md). It never votes for a present one, and a directed test requires the wait without it. The deleted test of the unattended skip asserted the bug. |
+| The group simulation's operator awaits a pending snapshot, and uses the command's choice of a survivor | Stricter: a majority must now keep a snapshot too, and the operator waits in fewer cases than the command. Seed 21,000,032,324 passes without the wait, so only the directed test shows that bug. The command's own wait has only a unit test. |
+| `discards_the_snapshot_of_an_interrupted_catch_up_at_an_override` hides the snapshot from the operator | As strict. The assertions are unchanged, and an unreadable snapshot still leads there. Other tests require that a readable one is kept. |
+| The restart model lets two nonvoters hold ids | As strict. It follows the new rule, keeps its properties and logs, and adds two logs. It has no terms. |
+| The expected failure of `fix_rejection_shows_key` became a simulated test | Stricter: the same displacement of the name, with a real log, for an order and a mass quote. Fixed from cluster version 5. |
+| The expected failures of `fix_refusal_needs_close_clocks`, `risk_state_omits_exposure`, `returning_partition_uses_withdrawn_credit` and both `console_misses_order_*` | As strict or stricter. Each case remains with its expected result. All but the one with self-trade prevention are fixed only from version 5. |
+| The expected failures of `standby_of_cut_off_leader_stays_current` and `crash_beside_zone_failure_during_growth_waits` | Stricter: 0.44 election timeouts instead of 0.8, with and without load; every step and zone instead of one. |
+| The scripts `silent_replica_blocks_replay`, `crash_during_snapshot_replacement_stops_partition` and `replace_waits_while_group_is_resizing` were deleted | Each has a simulated or unit test of its cause, and was reported to pass. None has a test on real processes now, and the second starts from the state after the crash. |
+| The expected failures of `imbalance_counts_canceled_offer` and `lost_fix_request_gets_no_refusal` show narrower cases | As strict. The fixed parts have passing tests. |
+| The checker takes the orders that an indication omits from the journal | Justified by the new rule. It verifies that each may exceed a limit, but under a credit limit only by its price. A test of 3,000 books compares the indication with the uncross. |
+| Cancels expect `AmbiguousOrderId` or 380=1 instead of a retryable refusal | As strict, and the FIX test now checks the text and that the order rests. |
+| The property test generates no break that keeps an anchor and removes the reference price (seed 49,996) | A narrower workload, and justified: `find_anchor_times` removes the anchor with the last price from which it can have come. |
+| The reference book caps its reference price at the maximum | As strict. It equals the book's rule, and differs from before only above the maximum. |
+| The browser test turns off `cancel_on_disconnect` | As strict. No browser script examines that feature, and the assertions are unchanged. |
+| The test of a hung read repeats its query | As strict. A query must still time out, and `/ready` must then report the stall. |
+| The console's 9 requests for each started 800 ms | Wider just after each multiple of 800 ms, at most 21 instead of 12, and justified by the cache. The 500 requests would still exceed it without the cache. |
+| The simulator excuses an exit after a disk error that another shard has got | Justified. It needs an injected error that was really returned, and each new fault resets that. |

@@ -18,7 +18,7 @@ Status: open for several reverted sectors of one write, for which no fix exists 
   - A second synced write before each acknowledgement would separate them, and double the disk's share of the latency. Reverting both is [the loss to old disks](old_disks_lose_orders_unnoticed.md).
 - **Tests.** `completes_a_last_write_of_which_one_sector_reads_as_its_earlier_contents`, `reports_each_sector_of_the_last_write_that_reads_as_erased`, `reports_corruption_of_any_length_in_each_sector_of_the_last_write`, `reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment` and `reuses_no_segment_with_a_corrupt_unused_sector` in `lotus-journal`.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -42,3 +42,10 @@ Without that requirement, the last form makes the partition wait, and for the ri
 The first two forms fail because the script reverts everything in the segment since the order arrived, which is what a disk with a volatile cache does.
 
 **None was kept.** They add about 35%, 75% and 140% to the median of every acknowledgement, and each only changes the number of writes that two disks must revert from one to two, within about a millisecond. A disk that ignores a sync loses both.
+
+## Second reading
+
+Verdict: holds in part.
+
+- It holds for one write before each acknowledgement, and for any design if two disks revert everything since the order arrived. The fault model excludes such disks.
+- The bug as it is listed, the loss of the last write alone, has a fix. The last prototype made the partition wait. It was dropped for its 140% of latency, so the bug is open by a decision on cost, and not by a proof.

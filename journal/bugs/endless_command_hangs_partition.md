@@ -13,3 +13,12 @@ Status: open for its own partition
   - That rebuild also kept each of its nodes from being ready. It no longer does after 10 s in one entry.
   - The tests are `ends_a_job_inside_a_long_entry_and_continues_it_to_the_same_state` and `reports_only_one_entry_that_stays_unfinished` in `lotus-partition`.
 - **Test.** `known_issue_endless_command_hangs_partition`, with books whose preparations never end.
+
+## Second reading
+
+Verdict: refuted as a proof that no fix exists.
+
+- The two commands look the same only to a rule that knows nothing about them. Each valid command's work is bounded by the state, so a right limit exists. The removed attempt shows that it is hard to find and to maintain.
+- The two runs need different answers only if a wrong guess ends the partition. It need not: a skip record halts one instrument, which a valid long command survives too.
+- The fix that is left: a replica that has not finished an entry votes to skip it, on an operator's command or after a limit, and continues until all have voted. It must also handle the output that the entry has already published.
+  A loop inside one step would still need a restart.

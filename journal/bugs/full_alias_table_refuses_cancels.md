@@ -8,7 +8,7 @@
 - **No fix exists in bounded memory.** Refused replaces are in no log, and a member can send any number with ids of its choice. A gateway with bounded memory therefore has the same state after two different sets of new ids.
   Let 2 be in the set of run A and not of run B. A cancel of 2 must remove the order or be refused in A, and must be rejected in B. A filter of the unrecorded ids would only raise the count at which that starts, and a new login already ends it.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -27,3 +27,10 @@ Verdict: holds in part.
 
 From rules version 5 the ledger has [a separate reason](reconnect_refuses_alias_cancel.md#the-final-refusal), so such a cancel is refused as ambiguous, which is final. `keeps_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_cancels` expects it.
 What remains is the exact answer, which bounded memory cannot give.
+
+## Second reading
+
+Verdict: holds.
+
+- Bounded memory cannot tell every unrecorded id from an unknown one, so some cancel of an unknown id must be refused.
+- It does not follow that every one must. The lowest and highest unrecorded id, which the Rust library keeps for its own table, would answer the cancel of the expected failure exactly. That narrows the bug, and cannot remove it.

@@ -18,7 +18,7 @@ Status: open only without the control group's quorum, or on a node that starts i
 - **Tests.** Those in crates/lotus-sim/src/tests/minorities.rs, and `is_not_isolated_when_half_of_the_groups_stop` in crates/lotus-transport/tests/transport/detection.rs.
   tests/known-issues/cluster/healthy_partitions_refuse_all_logins.py stops six of nine nodes with the control group, and shows what remains.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -45,3 +45,11 @@ Attempts to refute it:
   for a partition that trades while cut off. Extending it to every minority would remove this bug only by making that exception the rule.
 - **A lease from the control group** would let a minority accept logins until it ends, and a revocation would wait for that. The dead nodes of run A renew no lease, so the refusal only starts later.
 - **A revocation that needs every partition before it commits** makes run B impossible, but then no secret can be revoked while one partition is down.
+
+## Second reading
+
+Verdict: holds.
+
+- The survivors observe the same in both runs. A lease only postpones the refusal, and a revocation that needs every partition is useless during an outage.
+- It rests on the promise that a cut-off node sends no reports until it has the changes that it has missed. A side with exactly half of the partitions and no control quorum breaks that promise in run B.
+  The operators' manual allows that for trading, but the guarantees do not for reports. That is a bug of its own, and no test shows it.

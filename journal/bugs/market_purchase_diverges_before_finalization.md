@@ -37,3 +37,11 @@ While a command that can change the operator's limits, the rules or the market p
   price, and the firm's orders are searched first. `finds_the_own_and_the_high_offers_of_a_large_book_or_a_large_firm` covers that.
 - **Test.** `admits_no_purchase_that_depends_on_a_cache_behind_random_pending_commands` in `lotus-ledger` compares each admitted purchase with a replica without caches.
   `refuses_only_a_market_purchase_that_can_depend_on_a_cache_until_the_finalization` in `lotus-sim` covers the leader.
+
+## Second reading
+
+Verdict: holds in part.
+
+- It holds for a purchase of 0.4.0's leader that no digest or snapshot follows.
+- That is the rare case. Usually a later snapshot exists, and its digest shows which answer the leader gave. The two runs say nothing about it.
+- The fix that is left: a replay tries the answers of the purchases between two snapshots, and keeps those that reach the second one. That needs no amendment in the log. Its cost grows with the number of such purchases, which is no proof.

@@ -8,7 +8,7 @@
   - Recording each restore beside the backup or the secrets misses copies and other machines, and could only refuse the backup that loses less.
 - **Test.** None remains: the expected failure modeled a program of 0.2.0, and was removed with that step of the changelog.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -25,3 +25,10 @@ In run A the older backup is restored, the member reverses fill F, and the newer
   It cannot repeat those that retention has removed, and it promises that a report in the backup keeps its id, by which drop copies, trade files and breaks name the trade.
 
 A statement at `restore` is no fix: it is right only if the operator makes it, and the default would still have to serve both runs.
+
+## Second reading
+
+Verdict: holds.
+
+- The last cluster has the same files and the same `Logon` in both runs. It can send F under a new id only after it has declared the old id void, and it does not know from where to do that.
+- A required statement at `restore` would have no default, and a record beside the backups would cover restores that share a directory. Both narrow the bug with a fact from outside the cluster, and neither removes it.

@@ -13,7 +13,7 @@ Status: open, and no fix exists within the fault model
   - A second reading found no way around these runs. A token in a file outside the data directory returns with a copy of the machine's disk. `fence-terms.json` records the command, but only with the operator. A's time without a peer can be equal in both runs. Refusing the holder would reopen [a fixed bug](resume_without_refuses_cut_off_node.md).
 - **Test.** `known_issue_reboot_beside_dead_replica_waits` is an expected failure.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -28,3 +28,10 @@ Verdict: holds in part.
 - **The operator's word removes the second run from the model, and with it a promise.** `resume-without` could no longer name a node that is only cut off, which is [a fixed bug](resume_without_refuses_cut_off_node.md), and a wrong word would lose orders.
 
 So any rule that trades in the first run loses orders in the second, unless the command may be refused. The wait loses nothing, and one command ends it.
+
+## Second reading
+
+Verdict: holds.
+
+- Both escapes of the earlier reading are closed. A paused virtual machine need not count the pause on any clock, and no promise against a loss may depend on one.
+- The second run has one old disk, one stopped node and a correct `resume-without`, all of which the fault model allows. The proof needs that command to accept a node that is only cut off.

@@ -25,3 +25,11 @@ Orders 1 and 7 rest, and a replace from 1 to 2 is rejected. The client's next me
 In run B it is a replace from 7 to 2, and the cancel means order 7. The venue receives the same bytes in both, with or without `LostAlias`. Only the client can name the order, which it does by canceling under the reported id.
 
 FIX's message j in place of 9 has the same cause: after a lost connection, an id that the log lacks may be that of a lost replace, so 39=8 could be false.
+
+## Second reading
+
+Verdict: holds in part.
+
+- It holds if the connection has broken and the client says no more than the id. Neither order may then be removed.
+- The bytes are equal only because `LostAlias` has no other field. A library that has survived knows each replace that it has sent, so it knows which run it is in. It could append the replaced id to `LostAlias`, and that fix is left.
+- After a `Logout` no message is lost, so run B is impossible. The gateway could log that the connection's replaces are complete.

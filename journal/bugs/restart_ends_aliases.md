@@ -8,7 +8,7 @@
   before each refusal would tell the runs apart, and a refusal must also be possible while the partition is down or overloaded. In that case the client was told that its replace had no effect.
 - **Test:** `refuses_the_cancel_of_an_earlier_connections_failed_replace_while_its_order_lives` in `crates/lotus-ledger/src/tests/format_3.rs`. `shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended` in `crates/lotus-sim/src/tests/requests.rs` expected `UnknownOrder`, and now expects the refusal. The sequential model in `crates/lotus-gateway/src/aliases/ledger_tests.rs` accepts a refusal for such an id alone, and only where it removes no order. The known-issue script `restart_ends_aliases.py` shows the refused replace.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -35,3 +35,12 @@ From cluster version 5, the gateway also sends those replaces to their partition
 - **Cost.** At most one command for each partition and login. A session's logins are rate-limited, so this does not defeat the throttle.
 - **Tests.** `refuses_a_restarted_clients_cancel_of_a_replace_that_another_node_has_refused` in the simulator. The model's short histories now end with a new login, on which no alias may get `UnknownOrder` or remove an order.
 - **What remains** is what the proof covers: a lost replace, and a gateway that fails, or is slower than the client's next cancel, before its message is logged. The known-issue script shows the lost replace.
+
+## Second reading
+
+Verdict: holds in part.
+
+- It holds for a lost replace, and for a gateway that fails before its message is logged.
+- The code gives the same wrong answer in cases that the two runs do not cover, because the venue had the id and dropped it. An order keeps 8 failed new ids (`MAX_ALIAS_COUNT`), also of rejections that are in the log.
+  A connection passes on its last 64 refused replaces (`MAX_REFUSED_COUNT`), which one refused update of 100 orders exceeds. A gateway keeps the replaces of 1,024 ended connections for a partition.
+- The fix that is left: record that an id was dropped, and refuse the session's unknown ids as ambiguous while an order from before that rests. A connection's full table already does that. No test shows these cases.

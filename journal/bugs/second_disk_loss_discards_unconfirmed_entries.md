@@ -27,7 +27,7 @@ Status: open only after a reboot, if every disk that had the terms is lost befor
   Cost: one such snapshot reads the first 100 KiB of each older entries file, and the files in which the term changes. What remains needs both disk losses before the first snapshot after the upgrade, or damage to those entries on every peer.
 - **Tests.** `records_the_terms_of_the_entries_before_a_snapshot_that_has_none` in `lotus-journal`, `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_through_crashes_of_its_process`, `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
 
-## Second reading
+## An earlier reading
 
 Verdict: holds in part.
 
@@ -35,3 +35,10 @@ Verdict: holds in part.
 - The argument takes today's records as given. While C runs this release and still has the entries that an earlier one wrote, it could read their terms and add them to its next snapshot. That part has a fix, for a replica that has been behind since 0.3.0.
 - Only the second history has an old disk, so an operator's statement could also restore the `damaged-*` file.
 - No automatic fix exists if every disk that had those terms is lost or damaged before a node has recorded them.
+
+## Second reading
+
+Verdict: holds.
+
+- The fifth fix has built the part that the earlier reading left. Once A cannot resume and every disk with the terms is lost, the two histories leave equal bytes, and each fault of the second is in the fault model.
+- A snapshot at the first start after an upgrade would shorten the exposure. It cannot end it, because both disks can be lost before that snapshot.

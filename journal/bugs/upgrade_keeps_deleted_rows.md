@@ -28,3 +28,11 @@ Status: open only during a rolling upgrade from 0.4.0, where no fix exists befor
   - Rejected: suspending them at the first start, as the import does. The control group does not record whether 0.4.0 has run, so a node that returns with an old directory would halt a live venue.
   - Cost: such a venue does not start until the operator has decided with the previous release, which can still open every directory, or has added the rows.
 - **Tests:** `upgrades_no_node_of_format_3_while_a_record_of_format_1_has_no_row`, `finalizes_no_upgrade_after_a_switchover_while_the_first_sites_files_lack_a_row`, `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.
+
+## Second reading
+
+Verdict: holds in part.
+
+- The two runs have equal bytes, so only the operator can decide, and the login is valid until then.
+- The finalization is not the first step that can wait. `rolling-restart` could make the same check before it stops the first node. The venue then trades on with 0.4.0, members notice nothing, and nothing needs to be reversed.
+- That fix is left. No node of this release would then accept the login, although 0.4.0 does until the operator has decided.

@@ -40,3 +40,12 @@ Status: fixed from cluster version 5, apart from three cases that cannot be
   In those the vote precedes the first commit. `holds_the_reports_of_a_leader_that_commits_before_the_vote` fails without the wait, and `holds_the_reports_of_a_leader_whose_standby_has_passed_the_queried_entry`
   without the second query or with a leader that serves until then. `keeps_both_standbys_stopped_if_a_restart_gives_them_the_same_output` tests the stored stop.
   `known_issue_wrong_standby_escapes_digest` shows the limit with a standby that rebuilds.
+
+## Second reading
+
+Verdict: holds in part.
+
+- A lasting tie must wait, and the second row holds beside a replica of 0.4.0.
+- The first row holds only if P3 covers a partition whose second survivor has no state. Waiting for that replica is a fix, which costs availability.
+- No row covers two replicas of this release before the finalization. They could negotiate the vote for their link, and that fix is left.
+- The third row holds while a leader reports after one round of replication. A majority's digest before each report would end it, at the cost of [a second round](panic_waits_for_missing_replica.md).
