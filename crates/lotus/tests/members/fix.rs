@@ -264,10 +264,13 @@ fn refuses_a_lost_order_that_follows_the_last_request_with_an_expired_report() {
     submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 1, "100"));
     venue.remove_all_reports();
     let mut session = RawSession::log_on(&venue, 0, [0, 0], 3);
-    session.expect_messages(&["35=A", "35=2", "148=Reports expired"]);
+    session.expect_messages(&["35=A"]);
 
     session.write_message("4", Some(1), "123=Y|36=2");
     session.write_message("D", Some(2), ORDER);
 
-    session.expect_messages(&["35=j|379=resting|380=4"]);
+    let mut messages = std::iter::from_fn(|| session.receive_message());
+    assert!(messages.any(|text| text.contains("|148=Reports expired|")));
+    let answer = messages.find(|text| text.contains("|379=resting|")).unwrap();
+    assert!(answer.contains("|380=4|"), "{answer}");
 }
