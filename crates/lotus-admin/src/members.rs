@@ -197,7 +197,7 @@ fn resolve_symbol(config: &ClusterConfig, symbol: Symbol) -> Symbol {
 fn resolve_id(config: &ClusterConfig, id: &str) -> String {
     let is_number = |text: &str| text.parse::<u64>().is_ok();
     if let Some((symbol, number)) = id.rsplit_once('-').filter(|parts| is_number(parts.1))
-        && let Ok(symbol) = symbol.parse()
+        && let Ok(symbol) = Symbol::parse_untrusted(symbol)
     {
         return format!("{}-{number}", resolve_symbol(config, symbol));
     }

@@ -10,7 +10,7 @@ use lotus_admin::{
     fetch_traces,
 };
 use lotus_partition::{OrderQuery, TraceFilter};
-use lotus_types::{FirmId, SessionId};
+use lotus_types::{FirmId, SessionId, Symbol};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::str::FromStr;
@@ -54,6 +54,17 @@ async fn handle_search(
     run_blocking(permits, move || console.execute_search(search)).await.map(Json)
 }
 
+/// A symbol that may be unlisted, and so must not reserve its key in a node's process.
+struct UntrustedSymbol(Symbol);
+
+impl FromStr for UntrustedSymbol {
+    type Err = <Symbol as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Symbol::parse_untrusted(text).map(Self)
+    }
+}
+
 fn parse_field<T: FromStr>(name: &str, text: &str) -> Result<Option<T>> {
     let parse = || text.parse().ok().with_context(|| format!("{text:?} is not a valid {name}."));
     (!text.is_empty()).then(parse).transpose()
@@ -63,7 +74,7 @@ impl Console {
     fn execute_search(&self, Search { kind, firm, session, symbol, id }: Search) -> Result<Value> {
         let firm = parse_field("firm id", &firm)?.map(FirmId);
         let session = parse_field("session id", &session)?.map(SessionId);
-        let symbol = parse_field("symbol", &symbol)?;
+        let symbol = parse_field("symbol", &symbol)?.map(|UntrustedSymbol(symbol)| symbol);
         Ok(match kind {
             SearchKind::Connections => json!(fetch_connections(&self.config, firm, session)?),
             SearchKind::Orders => {

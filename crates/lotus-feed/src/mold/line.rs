@@ -5,7 +5,7 @@
 //! and receivers fill the time of the takeover from the other line or by re-request.
 
 use super::Endpoint;
-use crate::cursor::{Cursor, Session, Wait};
+use crate::cursor::{Cursor, Encoding, Session, Wait};
 use crate::history::Account;
 use lotus_itch::mold::{END_OF_SESSION, Header, PacketWriter, encode_truncation};
 use lotus_runtime::Time;
@@ -119,6 +119,7 @@ impl LineSender {
         }
         if self.destinations.is_empty() || self.day == 0 {
             self.skip_backlog(now);
+            self.keep_session_start(now);
             self.first_position = self.cursor.position;
         }
         if self.destinations.is_empty() || !is_current {
@@ -168,6 +169,19 @@ impl LineSender {
                 Wait::Nothing => {}
             }
             return now;
+        }
+    }
+
+    /// Every line is behind at the start of an ITCH session, also one whose sender fails before it can
+    /// announce that. So a node without a line stays there during the previous session's end, and a takeover.
+    fn keep_session_start(&mut self, now: Time) {
+        let (packet, end_time) = &self.session_end;
+        if !packet.is_empty()
+            && now < *end_time + MAX_INTERRUPTION
+            && self.cursor.encoding == Encoding::Itch
+            && let Some(session) = self.cursor.find_session(self.day)
+        {
+            self.cursor.position = session.positions.start;
         }
     }
 
@@ -228,7 +242,7 @@ impl LineSender {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{cursor::Encoding, link::ReplicaReport, tests::Fixture};
+    use crate::{link::ReplicaReport, tests::Fixture};
     use lotus_partition::{FeedItem, Numbering};
     use lotus_runtime::Waker;
 

@@ -61,9 +61,19 @@ impl OwnerSink {
         self.tracker.as_ref()?.find_current_id(self.order.order_id)
     }
 
-    /// Returns the action that cancels the order, if it is live in `replay`.
+    /// Returns the action that cancels the order, unless it has ended in `replay`.
     fn create_cancel(&self, replay: &Replay) -> Option<OperatorAction> {
-        let (ListedOrder { symbol, session, .. }, order_id) = (self.order, self.find_current_id()?);
+        let ListedOrder { symbol, session, order_id, reference, .. } = self.order;
+        if self.tracker.is_none() {
+            // The listing is of another history, so the order can be live without being found.
+            return Some(OperatorAction::CancelListedOrder {
+                symbol,
+                session,
+                order_id,
+                reference,
+            });
+        }
+        let order_id = self.find_current_id()?;
         let reference = self.find_order(replay, order_id)?.get_stable_reference();
         if let Some((tracker, sequence)) = replay.ledger.find_order_tracker((symbol, session))
             && let Some(order_id) = tracker.find_start_id(order_id)
@@ -190,12 +200,14 @@ mod tests {
     }
 
     #[test]
-    fn cancels_nothing_for_a_listing_of_another_history() {
+    fn neither_follows_nor_calls_ended_the_order_of_a_listing_of_another_history() {
         let mut log = TestLog::new();
         log.append_actions(SESSION.0, [create_order(1, Side::Buy, 5)]);
 
         let listed = ListedOrder { reference: Sequence(9), ..list_orders(&log)[0] };
 
-        assert_eq!(find_cancel(&log, listed), None);
+        let action = find_cancel(&log, listed).expect("the order may be live");
+        append_action(&mut log, action);
+        assert_eq!(list_orders(&log).len(), 1);
     }
 }

@@ -94,6 +94,25 @@ fn continues_the_backlog_of_a_line_whose_sender_changes() {
 }
 
 #[test]
+fn sends_the_start_of_a_day_whose_senders_stall_before_they_announce_it() {
+    run_with_loss(0, |simulation, Roles { successor, third, .. }| {
+        simulation.run_for(SECOND)?;
+        let (initial_count, resume_time) =
+            (count_requests(simulation), simulation.now + 4 * SECOND);
+        for node in [successor, third] {
+            simulation.nodes[node].stall_feed(resume_time);
+        }
+
+        execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+
+        simulation.run_for(6 * SECOND)?;
+        let request_count = count_requests(simulation) - initial_count;
+        assert_eq!(request_count, 0, "a line has omitted messages");
+        execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
+    });
+}
+
+#[test]
 fn announces_no_end_of_a_session_that_a_returning_replica_has_missed() {
     let count_ends =
         |simulation: &Simulation| simulation.receivers.as_ref().unwrap().session_end_count;

@@ -2,6 +2,8 @@
 
 use crate::common::{capture_output, create_command};
 use crate::venue::*;
+use lotus_admin::AdminClient;
+use serde_json::json;
 
 const NAMES: [&str; 2] = ["XYZ 270319P01229500", "XYZ 270922C03800500"];
 
@@ -22,6 +24,25 @@ fn lists_a_name_after_commands_for_an_unlisted_name_with_its_key() {
     assert!(error.contains("has the same key as") && !error.contains("not confirmed"), "{error}");
     run_admin_command(&venue, "halt", NAMES[1], 0);
     run_admin_command(&venue, "delist-instrument", NAMES[1], 0);
+}
+
+#[test]
+fn lists_a_name_after_a_search_for_an_unlisted_name_with_its_key() {
+    let venue = Venue::start();
+    for node in &venue.cluster.get_config().nodes {
+        let client = venue.cluster.get_admin_client(node.id);
+        let token: String = client.post_json("/console/api/login", &json!({})).unwrap();
+        let console =
+            AdminClient::new(node.admin_address, token.parse().unwrap(), Default::default());
+        let order_id = format!("{}-1", NAMES[0]);
+        for (kind, symbol, id) in [("orders", NAMES[0], ""), ("traces", "", &order_id)] {
+            let form =
+                json!({ "kind": kind, "firm": "", "session": "", "symbol": symbol, "id": id });
+            console.post_json::<serde_json::Value>("/console/api/search", &form).unwrap_err();
+        }
+    }
+
+    run_admin_command(&venue, "list-instrument --tick-size 0.01 --lot-size 1", NAMES[1], 0);
 }
 
 #[test]
