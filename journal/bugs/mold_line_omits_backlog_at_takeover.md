@@ -8,4 +8,4 @@ Status: fixed from cluster version 5
 - **Fix.** A sender that is behind tells the other voters its position every 20 ms, and once that it has caught up. A node goes back to such a position on its own line if it started after it. An announcement counts for 5 s.
 - **Rejected.** Announcing the position at all times would also cover the 500 ms of a takeover. But every failover would then delay that line's live messages, and on a busy channel make the leader replay its log, although the other line has carried them.
 - **Cost.** Up to 20 ms of duplicates at such a takeover. A line that keeps up sends no peer message.
-- **Test.** `continues_the_backlog_of_a_line_whose_sender_changes` in `lotus-sim`.
+- **Test.** `continues_the_backlog_of_a_line_whose_sender_changes` in `lotus-sim`, and `goes_back_once_to_the_backlog_of_a_previous_sender` in `lotus-feed`.

@@ -223,7 +223,10 @@ impl PartitionSummary {
             let nodes = sort_nodes(replica);
             format!("an operator, because nodes {nodes:?}, a majority, may have lost data")
         } else if 2 * unreachable.len() >= self.replicas.len() || self.lacks_demoted_voter {
-            format!("nodes {unreachable:?}, without which there is no quorum")
+            let remark = self.find_node_awaiting_skip().map_or("", |_| {
+                "; after a forced recovery, `lotus admin skip-without` skips the command that panics"
+            });
+            format!("nodes {unreachable:?}, without which there is no quorum{remark}")
         } else if let Some(replica) =
             self.replicas.iter().find(|replica| replica.can_force_recovery)
         {

@@ -283,6 +283,21 @@ mod tests {
     }
 
     #[test]
+    fn goes_back_once_to_the_backlog_of_a_previous_sender() {
+        let fixture = Fixture::new();
+        let (mut sender, mut endpoint) = start_backlog(&fixture);
+        sender.peer_backlog = Some((40, sender.day));
+
+        let positions = [100, 60].map(|position| {
+            sender.cursor.position = position;
+            sender.send_packets(&mut endpoint, Time::ZERO);
+            sender.cursor.position
+        });
+
+        assert_eq!(positions, [40, 60]);
+    }
+
+    #[test]
     fn skips_a_backlog_whose_task_does_not_finish_in_time() {
         let fixture = Fixture::new();
         let (mut sender, mut endpoint) = start_backlog(&fixture);

@@ -71,45 +71,41 @@ fn takes_over_the_lines_of_replicas_whose_feed_threads_are_stalled() {
     });
 }
 
-/// The start of a day waits behind the repetitions of the previous session's end.
-#[test]
-fn continues_the_backlog_of_a_line_whose_sender_changes() {
-    for stall_duration in [3 * SECOND, 3 * SECOND / 2] {
-        run_with_loss(0, |simulation, Roles { successor, third, .. }| {
-            simulation.run_for(SECOND)?;
-            execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
-            simulation.run_for(SECOND / 5)?;
-            let (initial_count, resume_time) =
-                (count_requests(simulation), simulation.now + stall_duration);
+/// Stalls both senders while the start of a day waits behind the repetitions of the previous end.
+fn check_day_start(simulation: &mut Simulation, roles: Roles, stall_duration: u64) -> Verdict {
+    simulation.run_for(SECOND)?;
+    execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+    simulation.run_for(SECOND / 5)?;
+    let (initial_count, resume_time) =
+        (count_requests(simulation), simulation.now + stall_duration);
 
-            for node in [successor, third] {
-                simulation.nodes[node].stall_feed(resume_time);
-            }
-
-            simulation.run_for(5 * SECOND)?;
-            assert_eq!(count_requests(simulation), initial_count, "a line has omitted messages");
-            execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
-        });
+    for node in [roles.successor, roles.third] {
+        simulation.nodes[node].stall_feed(resume_time);
     }
+
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(count_requests(simulation), initial_count, "a line has omitted messages");
+    execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
 }
 
 #[test]
+fn continues_the_backlog_of_a_line_whose_sender_changes() {
+    for stall_duration in [3 * SECOND, 3 * SECOND / 2] {
+        run_with_loss(0, |simulation, roles| check_day_start(simulation, roles, stall_duration));
+    }
+}
+
+/// Before the finalization no sender announces its backlog.
+#[test]
 fn sends_the_start_of_a_day_whose_senders_stall_before_they_announce_it() {
-    run_with_loss(0, |simulation, Roles { successor, third, .. }| {
-        simulation.run_for(SECOND)?;
-        let (initial_count, resume_time) =
-            (count_requests(simulation), simulation.now + 4 * SECOND);
-        for node in [successor, third] {
-            simulation.nodes[node].stall_feed(resume_time);
-        }
+    let adjust_plan = |plan: &mut Plan| {
+        plan.market_data = Some(MarketDataPlan { faults: DatagramFaults::default(), seed: 0 });
+        (plan.venue.ring_capacity, plan.new_release_percent) = (4096, Some(100));
+    };
+    let script =
+        |simulation: &mut Simulation, roles| check_day_start(simulation, roles, 3 * SECOND);
 
-        execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
-
-        simulation.run_for(6 * SECOND)?;
-        let request_count = count_requests(simulation) - initial_count;
-        assert_eq!(request_count, 0, "a line has omitted messages");
-        execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
-    });
+    assert_eq!(find_violations(0, adjust_plan, script), [""; 0]);
 }
 
 #[test]
