@@ -63,8 +63,10 @@ pub(crate) struct MirrorProgress {
     error: Option<String>,
     /// The last [`SiteState::refusal`] that was proposed in this term.
     proposed_refusal: Option<Option<Refusal>>,
-    /// The number of cuts before an [`EarlyCut`] of this term that permits copies into the disk's reserve.
-    early_cut_number: Option<u32>,
+    /// The number of cuts before the last [`EarlyCut`] of this term.
+    early_cut_number: u32,
+    /// What remains of its [`EarlyCut::reserve_byte_count`].
+    reserve_byte_count: usize,
 }
 
 /// Returns the entry with which a standby site's log continues the backup that ends at that position.
@@ -168,6 +170,7 @@ impl Partition {
         if self.find_cursor(own_id) != Some(batch.cursor) {
             return false;
         }
+        let is_low_on_space = self.group.is_low_on_space();
         let Some(mut progress) = self.borrow_progress() else { return false };
         let (mut entry, mut byte_count) = (Vec::new(), 0);
         for _ in 0..STEP_ENTRY_COUNT {
@@ -189,7 +192,13 @@ impl Partition {
             entry.clear();
             let digest = batch.digest.filter(|_| batch.entries.is_empty());
             SiteCommand::append_copy(&mut entry, (position, &data), digest);
-            if self.group.propose(&entry).is_err() {
+            if is_low_on_space {
+                progress.reserve_byte_count =
+                    progress.reserve_byte_count.saturating_sub(entry.len());
+            }
+            if is_low_on_space && progress.reserve_byte_count == 0
+                || self.group.propose(&entry).is_err()
+            {
                 return false;
             }
             (progress.proposed_position, batch.cursor) =

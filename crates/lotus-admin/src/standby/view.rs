@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How long a cut of the journal waits for the leaders of a standby site that is low on space.
 const EARLY_CUT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Such a site then copies at most this fraction of its available space. An entry is stored twice for a time.
+const EARLY_CUT_SPACE_DIVISOR: u64 = 8;
 pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first cluster version of a release that has [`SiteStatus::copied_versions`].
 const COPY_REPORT_VERSION: u16 = 5;
@@ -272,19 +274,23 @@ impl SiteView {
     ) -> Vec<anyhow::Error> {
         let results = map_concurrently(&self.addresses, |&address| {
             let client = Self::create_client(config, self.id, address).with_timeout(STATUS_TIMEOUT);
-            let level = client.get_json::<crate::StatusResponse>("/status")?.status.disk.level;
-            if level == DiskLevel::Full {
+            let disk = client.get_json::<crate::StatusResponse>("/status")?.status.disk;
+            if disk.level == DiskLevel::Full {
                 client.post_json::<()>("/release-reserve", &())?;
             }
-            anyhow::Ok((client, level))
+            anyhow::Ok((client, disk))
         });
         let (mut nodes, mut errors) = (Vec::new(), Vec::new());
         for result in results {
             result.map_or_else(|error| errors.push(error), |node| nodes.push(node));
         }
-        let max_level = nodes.iter().map(|&(_, level)| level).max().unwrap_or_default();
+        let max_level = nodes.iter().map(|(_, disk)| disk.level).max().unwrap_or_default();
         if let Some(cut_count) = cut_count.filter(|_| max_level >= DiskLevel::Critical) {
-            let cut = EarlyCut { cut_count, may_use_reserve: max_level < DiskLevel::Full };
+            let available_bytes = nodes.iter().filter_map(|(_, disk)| disk.available_bytes).min();
+            let available_bytes = available_bytes.filter(|_| max_level < DiskLevel::Full);
+            let divisor = EARLY_CUT_SPACE_DIVISOR * u64::from(config.partition_count);
+            let reserve_byte_count = (available_bytes.unwrap_or(0) / divisor) as usize;
+            let cut = EarlyCut { cut_count, reserve_byte_count };
             let mut partitions = BTreeSet::new();
             // Full disks elect a leader only after the release.
             let result = retry_until(EARLY_CUT_TIMEOUT, || {

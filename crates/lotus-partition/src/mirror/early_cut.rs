@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 pub struct EarlyCut {
     /// The number of the primary site's cuts before it.
     pub cut_count: u32,
-    /// False if a disk of the following site is full, and so needs the rest of its reserve.
-    pub may_use_reserve: bool,
+    /// The bytes of entries that each partition may copy into the disks' reserve afterwards. The disk
+    /// level lags behind a fast link, and the removal needs the rest.
+    pub reserve_byte_count: usize,
 }
 
 impl Partition {
@@ -34,7 +35,8 @@ impl Partition {
         append_encoded(&mut entry, &(EntryHeader::Untimed, command));
         let Some(mut progress) = self.borrow_progress() else { return false };
         tracing::info!(partition = %self.id, "cutting the journal before the primary site");
-        progress.early_cut_number = cut.may_use_reserve.then_some(own_count);
+        (progress.early_cut_number, progress.reserve_byte_count) =
+            (own_count, cut.reserve_byte_count);
         self.group.propose(&entry).is_ok()
     }
 
@@ -42,7 +44,10 @@ impl Partition {
     /// retention removes the part before an early cut, because a primary site that is low on space
     /// does not keep them.
     pub(super) fn can_copy_into_reserve(&self) -> bool {
-        let Some(number) = self.borrow_progress().and_then(|it| it.early_cut_number) else {
+        let Some(number) = self
+            .borrow_progress()
+            .and_then(|it| (it.reserve_byte_count > 0).then_some(it.early_cut_number))
+        else {
             return false;
         };
         let cut =

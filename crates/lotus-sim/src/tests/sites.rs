@@ -581,7 +581,8 @@ fn frees_a_standby_site_without_a_closed_day_by_an_early_cut_and_follows_again()
             super::retention::edit_settings(&mut sites.sites[0], 0)?;
             sites.run_for(SECOND)?;
 
-            let cut = lotus_partition::EarlyCut { cut_count: 0, may_use_reserve: true };
+            let reserve_byte_count = sites.sites[1].plan.store.disk_reserve_size as usize / 16;
+            let cut = lotus_partition::EarlyCut { cut_count: 0, reserve_byte_count };
             let results = (0..sites.sites[1].nodes.len()).filter_map(|host| {
                 let propose_cut = |node: &Node| node.propose_early_cut(cut);
                 call_node(&mut sites.sites[1], (host, Some(PARTITION)), propose_cut)
