@@ -8,4 +8,4 @@
   Cost: a venue with a deficit is not silent. Each step of the scan, one per 25 ms, ends after the account at which it has sent 64 messages.
 
   A peer that had logged no lower limit could still use its share until the next request arrived, which has [a fix of its own](returning_partition_uses_withdrawn_credit.md).
-- **Test.** `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` in `crates/lotus-sim/src/tests/credit/limit_changes.rs`.
+- **Test.** `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` in `crates/lotus-sim/src/tests/credit/limit_changes.rs`. Only `collects_a_deficit_from_before_the_finalization_from_a_peer_that_sends_no_check` still depends on the repetition.

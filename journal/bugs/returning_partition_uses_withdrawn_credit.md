@@ -19,7 +19,9 @@ Status: fixed
   of its own, and until that is confirmed the previous value counts as far as the operator's limit allows it.
 
   Cost: a member's raise takes one check, which starts within 25 ms or at the first refusal. It has no effect while any partition is down or lacks it.
+  An independent test found that the checks' intervals, which doubled without a bound, could delay it by the length of an outage if the returning partition already had that value. They now stop at 1 s.
 - **A wrong proof:** an earlier entry claimed that no fix exists, from two runs that were equal only because a raise took effect while a partition was down.
 - **Test:** in `crates/lotus-sim/src/tests/credit/limit_changes.rs`, `withholds_credit_in_a_partition_that_has_missed_an_operators_temporary_raise`, `withholds_a_members_raise_while_a_partition_lacks_it`,
   `grants_a_members_raise_once_every_partition_has_it` and `keeps_a_members_lower_limit_that_a_peer_lacks_when_the_operator_raises_its_own`.
   `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` required a member's raise to apply during an outage, and now makes the same assertions with the operator's.
+  That was weaker, because that peer sends a check, so `collects_a_deficit_from_before_the_finalization_from_a_peer_that_sends_no_check` was added.

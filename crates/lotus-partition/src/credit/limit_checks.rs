@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// The interval doubles with each attempt, because an exposure can stay above a limit all day.
 const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A returning peer whose limit has not changed sends no check, so only a repetition reaches it.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct CheckState {
     check: LimitCheck,
@@ -56,7 +58,8 @@ impl Turn<'_> {
                 self.state.check_cursor.get_or_insert(check.get_key());
             } else if self.now >= state.last_attempt_time + state.interval {
                 state.last_attempt_time = self.now;
-                state.interval = FIRST_CHECK_INTERVAL.max(2 * state.interval);
+                state.interval =
+                    (2 * state.interval).clamp(FIRST_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
                 for &peer in &state.awaited_peers {
                     self.send_message(peer, &[], CreditBody::LimitCheck(check));
                 }

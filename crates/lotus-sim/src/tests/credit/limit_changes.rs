@@ -125,6 +125,50 @@ fn collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise() {
     });
 }
 
+#[test]
+fn collects_a_deficit_from_before_the_finalization_from_a_peer_that_sends_no_check() {
+    let start_at_old_version = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.new_release_percent = Some(100);
+    };
+    let violations = find_violations(0, start_at_old_version, |simulation, _| {
+        assert!(try_bid(simulation, (0, 9), 1)?.is_some());
+        let bid = try_bid(simulation, (1, 3), 1)?.unwrap();
+        set_limit(simulation, &[0, 1, 2], 10)?;
+        simulation.run_for(crate::random::SECOND)?;
+        simulation.complete_upgrade()?;
+        simulation.run_for(crate::random::SECOND)?;
+        assert_eq!(read_ledgers(simulation, |it| it.iterate_limit_checks().count()), [0; 3]);
+
+        cancel_bid(simulation, 1, bid)?;
+        simulation.run_for(crate::random::SECOND)?;
+
+        assert!(try_bid(simulation, (1, 2), 5)?.is_none());
+        assert!(try_bid(simulation, (1, 1), 20)?.is_some());
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn confirms_a_raise_soon_after_the_return_of_a_partition_that_already_has_that_limit() {
+    run_case(|simulation| {
+        set_limit(simulation, &[0, 1, 2], 20)?;
+        wait_for_limits(simulation)?;
+        let kill = create_kill(&[6, 7, 8]);
+        simulation.start_fault(&kill);
+        [10, 20].into_iter().try_for_each(|value| set_limit(simulation, &[0, 1], value))?;
+        simulation.run_for(12 * crate::random::SECOND)?;
+
+        simulation.end_fault(&kill);
+        simulation.wait_until_healthy()?;
+        simulation.run_for(2 * crate::random::SECOND)?;
+
+        assert_eq!(read_ledgers(simulation, |it| it.iterate_limit_checks().count()), [0; 3]);
+        Ok(())
+    });
+}
+
 fn set_operator_limit(simulation: &mut Simulation, value: u64) -> Verdict {
     let risk = RiskOverrides { max_traded_notional: Some(value), ..RiskOverrides::default() };
     let limits = Some(FirmLimits { risk, ..FirmLimits::default() });
