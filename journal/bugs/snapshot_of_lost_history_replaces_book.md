@@ -12,4 +12,4 @@
   - Rejected: a term in the snapshot's header. Existing files have none, and the entry at its index can be in a gap.
   - Cost: such a replica joins a forced recovery one tick and one job later. In a group that has ever forked, a replica that starts with a snapshot beyond its log fetches or computes it again. No format changes.
 - **Other remains.** A partly received snapshot or gap file is temporary, and only the transfer that started it publishes it. Loss records without a present gap are removed at a start. Skip records are log entries. A restore copies only the snapshot at its first index. A [peer's archive](catch_up_copies_discarded_history.md) was another source.
-- **Tests.** The scenarios in `unreached_snapshots.rs`, with the planted bug `KeepUnreachedSnapshot`, which the first 500 group seeds also catch. The group simulation now compares each snapshot with the committed entry, and damages and crashes survivors. `discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replica` uses real archives, and `replaces_a_snapshot_of_a_discarded_history_that_the_log_has_passed` covers the files of 0.2.0.
+- **Tests.** The scenarios in `unreached_snapshots.rs`, with the planted bug `KeepUnreachedSnapshot`, which the search of group seeds also catches. The group simulation now compares each snapshot with the committed entry, and damages and crashes survivors. `discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replica` uses real archives, and `replaces_a_snapshot_of_a_discarded_history_that_the_log_has_passed` covers the files of 0.2.0.

@@ -139,7 +139,9 @@ impl World {
         }
         let best = candidates.into_iter().max_by_key(|(last, ..)| *last);
         let (last, node, archive) = best.expect("a node survives");
-        if let Some(end) = snapshot_end.filter(|&end| end > last) {
+        if let Some(end) =
+            snapshot_end.filter(|&end| end > last && !self.ignores_majority_snapshots)
+        {
             return Ok(Some(end.index as usize));
         }
         let (replica, archived_index) =
@@ -161,8 +163,10 @@ impl World {
     /// how many committed entries the `survivors` lose with it.
     fn crash_survivor(&mut self, node: usize, survivors: &[usize]) -> Result<usize, Failure> {
         let old_count = self.count_surviving_entries(survivors)?;
+        let uses_snapshots = survivors.len() == 1 || !self.ignores_majority_snapshots;
         let get_end = |archive: &ArchiveModel| {
-            archive.get_detached_snapshot().unwrap_or(archive.get_end()).position
+            let snapshot = archive.get_detached_snapshot().filter(|_| uses_snapshots);
+            snapshot.unwrap_or(archive.get_end()).position
         };
         let copy_end = get_end(&self.predict_archive(node)?);
         let log_end = self.get_survivor(node).get_log().get_last_position();
@@ -182,7 +186,11 @@ impl World {
         let statuses = survivors.iter().map(|&node| (node, self.get_survivor(node).get_status()));
         let (node, best) = statuses.max_by_key(|(_, status)| status.get_survivor_rank())?;
         let running_nodes = survivors.iter().map(|&node| NodeId(node as u16)).collect();
-        (survivors.len() == 1 || best.must_become_sole_voter(running_nodes)).then_some(node)
+        let is_sole_voter = match self.ignores_majority_snapshots {
+            true => best.lacks_demoted_voter(running_nodes),
+            false => best.must_become_sole_voter(running_nodes),
+        };
+        (survivors.len() == 1 || is_sole_voter).then_some(node)
     }
 
     /// Returns whether the operator's command waits for a job of one of the `survivors`. Unlike the real
@@ -214,7 +222,9 @@ impl World {
                         && commit.term == replica.get_term()
                 })
         };
-        self.run_until(PROGRESS_TIMEOUT, |world| !world.must_await_snapshot(survivors))?;
+        self.run_until(PROGRESS_TIMEOUT, |world| {
+            world.ignores_majority_snapshots || !world.must_await_snapshot(survivors)
+        })?;
         while self.now < deadline {
             let sole_voter = self.find_sole_voter(survivors);
             for &node in sole_voter.as_ref().map_or(survivors, std::slice::from_ref) {

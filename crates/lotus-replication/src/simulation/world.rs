@@ -98,6 +98,9 @@ pub(super) struct World {
     pub has_slow_jobs: bool,
     /// Whether the survivors of a permanent failure may be damaged, and crash during the override.
     pub has_damaged_survivors: bool,
+    /// Whether the operator forces a majority from its logs despite a later snapshot, which the replicas
+    /// must then discard.
+    pub ignores_majority_snapshots: bool,
     /// The cluster version that the replicas learn with their next input.
     pub cluster_version: u16,
     /// How long a starting node awaits the committed positions of other nodes.
@@ -140,6 +143,7 @@ impl World {
             has_process_crashes: false,
             has_slow_jobs: false,
             has_damaged_survivors: false,
+            ignores_majority_snapshots: false,
             cluster_version: MAX_CLUSTER_VERSION,
             evidence_delay: Duration::ZERO,
             is_in_transition: false,
