@@ -26,3 +26,8 @@ It is [a bug](bugs/restarted_leader_waits_for_disconnect_gate.md), and fixed.
 
 The first cut off two nodes of a group that still had three voters, because its growth to five had not ended. The schedule now waits for that.
 In the second, a drain removed a voter while a command awaited its skip record. That [needs `skip-without`](bugs/healing_skips_reported_command.md), which the simulated operator did not run during a drain.
+
+## Group seed 31,000,892,888
+
+It fails at `8e2fd344` too, and is no hang. After an override, two empty replicas take 2,600 entries from the leader's memory. The seed's window has 4 entries and its sync takes up to 4 ms, so they need 4.8 s,
+and the hand-over to the preferred leader is under way as the 5 s for progress end. The real window has 1 MiB.

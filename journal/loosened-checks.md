@@ -151,4 +151,4 @@ The review was independent of these changes. It read the tests and the code, and
 | The test of a hung read repeats its query | As strict. A query must still time out, and `/ready` must then report the stall. |
 | The console's 9 requests for each started 800 ms | Wider just after each multiple of 800 ms, at most 21 instead of 12, and justified by the cache. The 500 requests would still exceed it without the cache. |
 | The simulator excuses an exit after a disk error that another shard has got | Justified. It needs an injected error that was really returned, and each new fault resets that. |
-| The planted bug `KeepUnreachedSnapshot` need not fail the first 500 group seeds | Looser, and not yet read a second time. Two directed tests still catch it, but none of the first 20,000 seeds does now. The change that ended that was not identified. |
+| The planted bug `KeepUnreachedSnapshot` need not fail the first 500 group seeds | Looser: the first is now 530, and the search of 20,000 must find one. A [new simulated operator](bugs/crash_in_forced_recovery_discards_snapshot.md) had ended that in all seeds, so three quarters keep the old one |
