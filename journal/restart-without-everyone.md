@@ -68,3 +68,5 @@ so the group waits for `force-recovery --majority-lost`. The simulated operator 
 
 Group seeds 16,000,000,000 to 16,000,999,999 ran after the record had gained the [irrevocable position](bugs/second_disk_loss_discards_unconfirmed_entries.md) and the [peers' clocks](bugs/reverted_machine_loses_orders.md),
 and the [buffers of sent entries](bugs/restarted_leader_waits_for_dead_standby.md) could grow. None failed.
+
+Group seeds 31,000,000,000 to 31,000,999,999 ran after [nonvoters](bugs/crash_beside_zone_failure_during_growth_waits.md) had gained ids, with the operator who chooses a majority's snapshot in every seed. One was [too slow](failing-seeds.md), and none broke a safety rule.

@@ -118,7 +118,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     world.has_local_retention = matches!(seed % 8, 0 | 2 | 7);
     world.has_slow_jobs = seed.is_multiple_of(4);
     world.has_damaged_survivors = matches!(seed % 16, 2..=4 | 13);
-    world.ignores_majority_snapshots = seed / 16 % 4 != 0;
+    world.ignores_majority_snapshots = !(seed / 16).is_multiple_of(4);
     if seed % 5 == 4 {
         world.cluster_version = lotus_types::MIN_CLUSTER_VERSION;
     }
