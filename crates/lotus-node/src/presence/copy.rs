@@ -27,7 +27,8 @@ impl CopyState {
 }
 
 impl Presence {
-    /// Asks the other nodes in turn whether they have missed less.
+    /// Asks the other nodes in turn whether they have missed less. Directly after an outage it asks all,
+    /// because those that have shared it do not answer. The first answer selects the source.
     pub(super) fn poll_copy(&mut self, now: Milliseconds) {
         if now < self.copy.retry_time {
             return;
@@ -37,16 +38,23 @@ impl Presence {
         nodes.retain(|&node| node != peers.get_local_node() && !peers.is_suspected(node));
         self.copy.source_index = (self.copy.source_index + 1) % nodes.len().max(1);
         self.copy.complete_since = Milliseconds::MIN;
-        if let Some(&source) = nodes.get(self.copy.source_index) {
-            self.request_part(source, 0, now);
+        if now < self.availability.complete_since + LONG_OUTAGE_MS {
+            self.request_part(nodes, 0, now);
+        } else if let Some(&source) = nodes.get(self.copy.source_index) {
+            self.request_part([source], 0, now);
         }
     }
 
-    fn request_part(&mut self, source: NodeId, shard: u16, now: Milliseconds) {
+    fn request_part(
+        &mut self,
+        sources: impl IntoIterator<Item = NodeId>,
+        shard: u16,
+        now: Milliseconds,
+    ) {
         let nonce = self.system.generate_random();
         (self.copy.nonce, self.copy.retry_time) = (Some(nonce), now + REQUEST_TIMEOUT_MS);
         let complete_since = self.availability.complete_since - now;
-        self.send_message([source], &PresenceMessage::RequestCopy { nonce, shard, complete_since });
+        self.send_message(sources, &PresenceMessage::RequestCopy { nonce, shard, complete_since });
     }
 
     pub(super) fn handle_copy_request(
@@ -81,9 +89,10 @@ impl Presence {
         complete_since: Milliseconds,
         now: Milliseconds,
     ) {
+        self.copy.nonce = None;
         self.copy.complete_since = self.copy.complete_since.max(complete_since);
         if let Some(shard) = next_shard {
-            self.request_part(source, shard, now);
+            self.request_part([source], shard, now);
         } else if self.copy.complete_since < self.availability.complete_since {
             self.availability.complete_since = self.copy.complete_since;
             // Each new watch examines its partition's sessions again.

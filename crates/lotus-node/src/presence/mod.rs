@@ -26,10 +26,11 @@ use lotus_ledger::encoding::append_encoded;
 use lotus_options::VenueOptions;
 use lotus_partition::Partitions;
 use lotus_runtime::{
-    Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, System,
+    Address, Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, System, Waker,
 };
 use lotus_transport::Peers;
 use lotus_types::{DisconnectTimeouts, NodeId, PartitionId, SessionId};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -75,6 +76,8 @@ pub(crate) struct Presence {
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
     samples: BTreeMap<PartitionId, partitions::PartitionSample>,
+    /// Subscribes to the leaders once cancel on disconnect is on. A subscription outlasts the process.
+    unsubscribed_waker: Rc<Cell<Option<Waker>>>,
     /// The time of the last sample, if this node could cancel then.
     sample_time: Option<Milliseconds>,
     /// When a partition that this node leads has last been slow to commit.
@@ -90,8 +93,7 @@ impl Presence {
         let system = parent.get_system().clone();
         let address =
             system.create_address("presence", ProcessOptions::with_class(Class::Background));
-        options.peers.subscribe_leaders(address.get_waker());
-        options.peers.subscribe_suspicion(address.get_waker());
+        let unsubscribed_waker = Rc::new(Cell::new(Some(address.get_waker())));
         parent.start_child(&address, Restart::Permanent, move || Self {
             leases: Leases::default(),
             availability: Availability::new(convert_to_milliseconds(system.get_time())),
@@ -99,6 +101,7 @@ impl Presence {
             inbox: VecDeque::new(),
             watches: BTreeMap::new(),
             samples: BTreeMap::new(),
+            unsubscribed_waker: unsubscribed_waker.clone(),
             sample_time: None,
             slow_commit_time: None,
             options: options.clone(),
@@ -160,12 +163,13 @@ impl Presence {
                 }
             }
             PresenceMessage::QueryGate(partition, time) => {
-                if self.options.gate.is_open(partition) {
+                // Every shard gets this frame, and only the one with the replica closes its gate.
+                if self.samples.contains_key(&partition) && self.options.gate.is_open(partition) {
                     self.send_message([sender], &PresenceMessage::GateIsOpen(partition, time));
                 }
             }
             PresenceMessage::GateIsOpen(partition, query_time) => {
-                if now - query_time < LONG_OUTAGE_MS {
+                if self.samples.contains_key(&partition) && now - query_time < LONG_OUTAGE_MS {
                     self.options.gate.set_open(partition, true);
                 }
             }
@@ -246,6 +250,12 @@ impl Process for Presence {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = self.get_time();
+        if self.is_enabled()
+            && let Some(waker) = self.unsubscribed_waker.take()
+        {
+            self.options.peers.subscribe_leaders(waker.clone());
+            self.options.peers.subscribe_suspicion(waker);
+        }
         self.sample_partitions(now);
         if self.update_availability(now) {
             self.poll_copy(now);

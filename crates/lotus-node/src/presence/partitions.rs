@@ -8,6 +8,7 @@
 
 use super::availability::LONG_OUTAGE_MS;
 use super::{Presence, PresenceOptions};
+use crate::reference::is_forced_voter;
 use lotus_frames::{Milliseconds, PresenceMessage};
 use lotus_ledger::{Ledger, SessionRecord};
 use lotus_transport::GroupId;
@@ -146,10 +147,13 @@ impl Presence {
                     }
                 }
             }
-            if !may_cancel {
+            // A forced survivor is isolated until the empty nodes run, and all timeouts restart then.
+            if !may_cancel || peers.is_isolated() && is_forced_voter(&partition, peers) {
                 gate.set_open(id, true);
             }
             self.samples.insert(id, sample);
         }
+        // A replica that returns to this node starts with a closed gate.
+        previous.into_keys().for_each(|id| gate.set_open(id, false));
     }
 }

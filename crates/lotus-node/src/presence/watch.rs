@@ -4,7 +4,6 @@ use super::{Presence, SLICE_LENGTH};
 use lotus_frames::{Lease, LeaseState, Milliseconds};
 use lotus_gateway::compute_native_timeouts;
 use lotus_ledger::{Command, Ledger, ProtectionCommand, SessionRecord};
-use lotus_transport::GroupId;
 use lotus_types::SessionId;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -101,9 +100,9 @@ impl Presence {
                 command
             });
             if !granted.is_empty() {
-                // The next leader then continues these timeouts.
-                let voters = self.options.peers.get_placement().get_voters(GroupId(id.0)).to_vec();
-                self.send_leases(voters, granted);
+                // The next leader then continues these timeouts, whichever node it has copied.
+                let nodes = Vec::from_iter(self.options.peers.get_placement().iterate_nodes());
+                self.send_leases(nodes, granted);
             }
         }
         has_worked || has_new_watch || can_cancel && self.leases.has_due_check(cutoff_time)

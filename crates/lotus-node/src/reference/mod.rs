@@ -6,7 +6,7 @@ mod outages;
 mod partitions;
 mod sessions;
 
-pub(crate) use outages::OutageTracker;
+pub(crate) use outages::{OutageTracker, is_forced_voter};
 
 use crate::Node;
 use crate::dispatch::Dispatcher;

@@ -39,6 +39,12 @@ struct OutageState {
     requirements: Option<(u64, u64, Vec<RestrictionChange>)>,
 }
 
+/// Returns whether a forced recovery has made this node the only voter of `partition`.
+pub(crate) fn is_forced_voter(partition: &Partition, peers: &Peers) -> bool {
+    partition.group.get_voters() == [peers.get_local_node()]
+        && peers.get_placement().get_voters(GroupId(partition.id.0)).len() > 1
+}
+
 pub(crate) struct OutageTracker {
     pub peers: Peers,
     reference: Rc<Reference>,
@@ -57,9 +63,7 @@ impl OutageTracker {
             self.states.borrow_mut().entry(id).or_default().minority_start_time = None;
             return false;
         }
-        let is_forced = partition.group.get_voters() == [self.peers.get_local_node()]
-            && self.peers.get_placement().get_voters(group).len() > 1;
-        if is_forced {
+        if is_forced_voter(partition, &self.peers) {
             self.states.borrow_mut().entry(id).or_default().is_forced = true;
         }
         !self.observe_leader(id)

@@ -4,6 +4,7 @@ use super::scenarios::{
     GATEWAY, PARTITION, REPLICAS, ROUND_TRIP, create_cut_around_quorum, create_kill, create_order,
     run_fault, run_script, send_action_and_wait,
 };
+use super::trading_day::outages::{list_other_nodes, list_voters};
 use crate::client::{Member, Workload};
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::{Fault, list_two_way_links};
@@ -575,7 +576,7 @@ fn assert_cancel_precedes_orders(
 }
 
 fn list_replicas(simulation: &Simulation, partition: lotus_types::PartitionId) -> Vec<usize> {
-    super::trading_day::outages::list_voters(simulation, lotus_transport::GroupId(partition.0))
+    list_voters(simulation, lotus_transport::GroupId(partition.0))
 }
 
 #[test]
@@ -594,15 +595,23 @@ fn cancels_before_replicas_that_were_paused_together_accept_an_order() {
 
 #[test]
 fn cancels_before_the_second_leader_after_an_outage_accepts_an_order() {
-    run_with_plan(GRACE_PERIOD, add_partitions, 0..2, |simulation, _| {
+    let adjust_plan = |plan: &mut Plan| {
+        add_partitions(plan);
+        plan.thread_counts = vec![4];
+    };
+    run_with_plan(GRACE_PERIOD, adjust_plan, 0..2, |simulation, seed| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
         let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        let nodes = list_replicas(simulation, partition);
+        // Each node then gets an answer about the gate, which reaches all its shards.
+        for &node in &nodes {
+            run_fault(simulation, &Fault::Pause { nodes: vec![node] }, 2 * SECOND)?;
+            simulation.run_for(2 * SECOND)?;
+        }
         stop_client(simulation);
-        run_fault(simulation, &create_kill(&list_replicas(simulation, partition)), 4 * SECOND)?;
-        simulation.wait_until(SECOND, |simulation| {
-            simulation.find_leader(partition).map(drop).ok_or("no leader".to_owned())
-        })?;
-        simulation.run_for(50 * MILLISECOND)?;
+        let outage = if seed == 0 { create_kill(&nodes) } else { Fault::Pause { nodes } };
+        run_fault(simulation, &outage, 4 * SECOND)?;
+        simulation.run_for(300 * MILLISECOND)?;
 
         let leader = simulation.find_leader(partition).unwrap();
         simulation.start_fault(&create_kill(&[leader]));
@@ -663,6 +672,79 @@ fn cancels_before_a_leader_that_has_kept_its_quorum_in_isolation_accepts_an_orde
         run_fault(simulation, &cut, [1600 * MILLISECOND, 5 * SECOND][seed as usize % 2])?;
 
         assert_cancel_precedes_orders(simulation, partition)
+    });
+}
+
+#[test]
+fn cancels_before_a_partition_accepts_an_order_after_a_cut_of_many_nodes() {
+    let adjust_plan = |plan: &mut Plan| (0..2).for_each(|_| add_partitions(plan));
+    run_with_plan(GRACE_PERIOD, adjust_plan, 2..5, |simulation, seed| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        let control_voters = list_voters(simulation, lotus_transport::CONTROL_GROUP);
+        let mut side =
+            Vec::from_iter((9..16).filter(|node| !control_voters.contains(node)).take(5));
+        side.extend(&list_replicas(simulation, partition)[..2]);
+        let others = list_other_nodes(simulation, &side);
+        let cut = Fault::Cut { links: list_two_way_links(&side, &others) };
+        // This selects the node that each one would ask next for a copy of the leases.
+        simulation.run_for(seed * SECOND)?;
+        simulation.start_fault(&cut);
+        simulation.run_for(SECOND)?;
+        stop_client(simulation);
+        simulation.run_for(3 * SECOND)?;
+        assert!(simulation.nodes[side[5]].get_control().unwrap().is_isolated(), "{side:?}");
+
+        simulation.end_fault(&cut);
+
+        assert_cancel_precedes_orders(simulation, partition)
+    });
+}
+
+#[test]
+fn opens_the_market_of_a_forced_survivor_that_has_a_protected_order() {
+    use lotus_types::TradingPhase::Continuous;
+    run_seeds(0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |_| {})?;
+        simulation.start_fault(&create_kill(&[1, 2, GATEWAY]));
+        stop_client(simulation);
+        simulation.run_for(3 * SECOND)?;
+        for group in [lotus_transport::CONTROL_GROUP.0, PARTITION.0] {
+            assert!(simulation.force_group(0, lotus_journal::GroupId(group), true));
+        }
+        simulation.run_for(SECOND)?;
+
+        for _ in 0..20 {
+            let request = lotus_partition::MarketRequest::SetPhase { phase: Continuous };
+            simulation.submit_market_request(request);
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+
+        assert_eq!(simulation.get_market_status(PARTITION).map(|it| it.phase), Some(Continuous));
+        Ok(())
+    });
+}
+
+/// The minority cannot tell this cut from the death of the other nodes and their sessions.
+#[test]
+#[should_panic(expected = "the order of a connected session is canceled")]
+fn known_issue_serving_minority_cancels_connected_sessions_orders() {
+    run_with_plan(GRACE_PERIOD, add_partitions, 0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let partition = simulation.plan.instruments[0].symbol.get_partition(9);
+        let side = list_replicas(simulation, partition);
+        let links = list_two_way_links(&side, &list_other_nodes(simulation, &side));
+
+        run_fault(simulation, &Fault::Cut { links }, 6 * SECOND)?;
+
+        simulation.run_for(SECOND)?;
+        assert_eq!(simulation.members[0].get_gateway(), get_address(GATEWAY, Service::Order));
+        let is_canceled = matches!(
+            find_last_report(simulation, partition),
+            Some(ReportKind::Canceled { reason: CancelReason::Disconnected, .. })
+        );
+        assert!(!is_canceled, "the order of a connected session is canceled");
+        Ok(())
     });
 }
 
