@@ -201,6 +201,33 @@ rounds of 4 s on a 32-core host, and the percent on time in the simulator, for t
 every run of this build with a median of 3 ms or more refused at least 8%, whatever the variant. Without steal time the earlier rules refused less, in too few runs to separate them from that variation, and in the simulator
 they have fewer requests on time. So the changes stay. 0.4.0 also refuses half of the load on a noisy host.
 
+## Not adopted: a target that is constant from 40% of refusals
+
+An unrelated change made the simulator's test of twice the capacity fail, and other seeds showed that it had passed by chance. At that load about half of the orders are refused, so the target was still on its slope,
+and took 100 ms to get there. The table has 30 seeds at twice and three times the capacity, with the cancels that were on time from 100 to 300 ms after the onset.
+
+| The target is constant from | Seeds under the test's 97% | Worst seed | Seeds that failed another assertion |
+|---|---|---|---|
+| 50% | 13 | 91.2% | 2 |
+| 40% | 0 | 97.3% | 1 |
+| 35% | 0 | 98.3% | 1 |
+
+It costs 1% of the requests that are on time at twice the capacity. Raising the share by 3 or 4 points in a round also helped, but would shorten the time for which a peak keeps its high target.
+
+The test of three times the capacity had passed by chance too: it asks for half of the capacity, which was about the mean. The lowest target trades the two against each other. These are the seeds of 16 that fail each test:
+
+| Lowest target; constant from | Twice the capacity | Three times |
+|---|---|---|
+| 50%; 50%, as before | 9 | 8 |
+| 50%; 40% | 1 | 10 |
+| 51%; 40% | 0 | 2 |
+| 52%; 40% | 3 | 2 |
+| 53%; 40% | 6 | 2 |
+
+With 51% and 40%, the test of twice the disks' bandwidth then failed, as it did with 39% and 41%. It fails on 9 or 10 of 16 seeds with either pair of values: its light load misses the deadline in episodes, also without any overload.
+The values were therefore undone, and no test was changed. **All three tests pass on their seed, and fail on about half of the others,** so any change of timing can fail one. The change that had done so, needless wakeups while
+cancel on disconnect is off, was removed. A replacement of the three should judge many seeds, and would then favor 51% and 40%.
+
 ## What remains
 
 - The first 30 to 40 ms of an overload are late. The orders that were admitted meanwhile are canceled at the offered rate, which alone can exceed the capacity.
