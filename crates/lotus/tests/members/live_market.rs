@@ -98,8 +98,12 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
     "order_id": lotus_types::OrderId::from_client_order_id("second").to_string(),
     "client_order_id": "second", "venue_order_id": "AAPL-1", "account": "=fund",
     "open_quantity": "5", "executed_quantity": "3", "reference": 2,
+    "stop_price": null, "time_in_force": "gtc",
     }]);
-    assert_eq!(query("orders --firm 2")["orders"], expected);
+    let mut orders = query("orders --firm 2")["orders"].take();
+    let log_index = orders[0].as_object_mut().unwrap().remove("log_index");
+    assert!(log_index.is_some_and(|index| index.as_u64() > Some(0)));
+    assert_eq!(orders, expected);
     assert_eq!(query("orders --session 1 --symbol AAPL")["orders"][0]["order_id"], "7");
     assert!(venue.run_operator_command("admin orders --limit 1", 0).contains("1 of 2 open orders"));
     assert!(venue.run_operator_command("admin orders --symbol APPL", 1).contains("not listed"));
