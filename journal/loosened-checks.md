@@ -127,15 +127,15 @@ The review was independent of these changes. It read the tests and the code, and
 
 | Change | Verdict |
 |---|---|
-| `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` raises the operator's limit instead of the member's | **Weaker.** The old case can no longer occur, but its point was a peer that sends no `LimitCheck`, and the operator's reduction makes it send one. The test no longer covers the cause of [finalization_stops_collecting_credit_deficit](bugs/finalization_stops_collecting_credit_deficit.md), which has no other. That fix is intact. |
+| `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` raises the operator's limit instead of the member's | Was weaker. The old case can no longer occur, but its point was a peer that sends no `LimitCheck`, and the operator's reduction makes it send one. Repaired since: `collects_a_deficit_from_before_the_finalization_from_a_peer_that_sends_no_check` covers that cause. |
 | The expected failure of `damaged_survivor_rebuilds_forever` became two tests of a refusal | **Weaker, and the bug is only narrowed.** The command refuses only if no other running replica has an entry. Beside one whose entries do not fill the gap it proceeds, and the rebuild still cannot end. No test shows that. |
-| The script `retention_cannot_free_full_standby` became a simulated test | **Weaker.** It stops trading before the disks fill, and frees them itself before it expects the site to follow. A backlog that exceeds what the cut frees still stops that site. |
+| The script `retention_cannot_free_full_standby` became a simulated test | **Weaker.** It stops trading before the disks fill, and frees them itself before it expects the site to follow. A backlog that exceeds what the cut frees still stops that site, which is now [a bug of its own](bugs/early_cut_leaves_standby_backlog_unfreed.md) with a script. |
 | The sequential model of aliases excuses an ambiguous refusal by the gateway's own chain, and by the replaces that the gateway logs | **Weaker in that respect:** a wrong id in either excuses itself, if the model expects no order. It is stricter in telling the final refusal from the retryable one, and each short history now ends with a new login. |
 | The script `restart_ends_aliases` loses the replace instead of having it refused | As strict for the proven part, and the old case is its control and a simulated test. [The limits of 8 and 64 ids](bugs/restart_ends_aliases.md#second-reading) have no expected failure. |
 | The script `upgrade_keeps_deleted_rows` also passes through 0.4.0 | As strict. Its old case is fixed, and has a test with real nodes that needs no earlier binary. |
 | `check_layout` waits until a leader has committed its five voters (cluster seed 208) | The check was wrong: it stopped two of three voters. It now demands more before it calls a cluster healthy, within the same timeout. |
 | The simulated operator votes for former voters | Justified by [the fix](bugs/healing_skips_reported_command.md). It never votes for a present one, and a directed test requires the wait without it. The deleted test of the unattended skip asserted the bug. |
-| The group simulation's operator awaits a pending snapshot, and uses the command's choice of a survivor | Stricter: a majority must now keep a snapshot too, and the operator waits in fewer cases than the command. Seed 21,000,032,324 passes without the wait, so only the directed test shows that bug. The command's own wait has only a unit test. |
+| The group simulation's operator awaits a pending snapshot, and uses the command's choice of a survivor | A stricter check, because a majority must keep a snapshot too, but at first a weaker workload: no seed discarded one any more. Three quarters of the seeds now keep the old operator and check, and so fewer reach each case. Seed 21,000,032,324 passes without the wait, so only the directed test shows that bug. The command's own wait has only a unit test. |
 | `discards_the_snapshot_of_an_interrupted_catch_up_at_an_override` hides the snapshot from the operator | As strict. The assertions are unchanged, and an unreadable snapshot still leads there. Other tests require that a readable one is kept. |
 | The restart model lets two nonvoters hold ids | As strict. It follows the new rule, keeps its properties and logs, and adds two logs. It has no terms. |
 | The expected failure of `fix_rejection_shows_key` became a simulated test | Stricter: the same displacement of the name, with a real log, for an order and a mass quote. Fixed from cluster version 5. |
@@ -151,4 +151,7 @@ The review was independent of these changes. It read the tests and the code, and
 | The test of a hung read repeats its query | As strict. A query must still time out, and `/ready` must then report the stall. |
 | The console's 9 requests for each started 800 ms | Wider just after each multiple of 800 ms, at most 21 instead of 12, and justified by the cache. The 500 requests would still exceed it without the cache. |
 | The simulator excuses an exit after a disk error that another shard has got | Justified. It needs an injected error that was really returned, and each new fault resets that. |
-| The planted bug `KeepUnreachedSnapshot` need not fail the first 500 group seeds | Looser: the first is now 530, and the search of 20,000 must find one. A [new simulated operator](bugs/crash_in_forced_recovery_discards_snapshot.md) had ended that in all seeds, so three quarters keep the old one |
+| The planted bug `KeepUnreachedSnapshot` need not fail the first 500 group seeds | Looser: the first is now 530, and the search of 20,000 must find one. A [new simulated operator](bugs/crash_in_forced_recovery_discards_snapshot.md) had ended that in all seeds, so three quarters keep the old one. Read again: weaker, because the first seeds no longer catch it. Two directed tests still do. |
+| The new FIX test of a lost order after expired reports skips other messages | Looser: it no longer requires the `ResendRequest`, or forbids a second one. The `News` and the 380=4 that it is about are still required, in that order. |
+| The search for a listing of another history returns a cancel instead of nothing | As strict: the test applies it, and the order must stay. The old answer was a bug. |
+| `cancels_before_the_second_leader_after_an_outage_accepts_an_order` kills the leader 300 ms after the outage, on four threads | The same assertion, with a pause as a further case. The kill 50 ms after the election, with the plan's own threads, is no longer run. |
