@@ -39,6 +39,11 @@ fn replays_the_logs_of_version_4_unchanged() {
 }
 
 #[test]
+fn replays_the_logs_of_version_5_unchanged() {
+    check_logs(5);
+}
+
+#[test]
 fn detects_an_entry_with_another_outcome() {
     let mut log = decode_logs(4).into_iter().max_by_key(|log| log.entries.len()).unwrap();
     let entry_count = log.entries.len();

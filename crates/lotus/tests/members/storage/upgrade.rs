@@ -161,6 +161,28 @@ fn replays_the_history_of_format_4_and_keeps_its_quotes_stops_credit_and_roles()
     run_lotus("journal verify", venue.directory.path(), 0);
 }
 
+/// [`super::history_writer`] lists what the log contains after that of format 4.
+#[test]
+fn replays_the_history_of_version_5_and_keeps_its_quotes_stops_and_credit() {
+    let venue = check_history("crates/lotus/tests/histories/version-5.tar.gz", [6, 8]);
+
+    let text = venue.run_operator_command("admin upgrade status", 0);
+    assert!(text.contains("The cluster has version 5."), "{text}");
+    for (request, session, status, expected) in [
+        ("new buy LATER 9000 49", 36, 3, "max_traded_notional"),
+        ("new buy STOP 1 101", 16, 3, "not listed"),
+        // This trade with a quote triggers a stop, which sells 1 of the remaining 3.
+        ("new sell LATER 1 48", 16, 0, "1 at 48.00 as taker"),
+        ("new sell LATER 3 48 --tif ioc", 16, 0, "2 at 48.00 as taker"),
+        ("new sell LATER 7 47", 16, 0, "7 at 47.00 as taker"),
+    ] {
+        let command = format!("order {request} --session {session} {RETRIES}");
+        venue.assert_output(&command, status, expected);
+    }
+    venue.cluster.stop().unwrap();
+    run_lotus("journal verify", venue.directory.path(), 0);
+}
+
 /// Returns the contents and the path of each file in the data directory of node 0.
 fn read_data_files(cluster: &LocalCluster) -> Vec<(Vec<u8>, std::path::PathBuf)> {
     let paths = list_files(&cluster.get_config().nodes[0].data_directory);
