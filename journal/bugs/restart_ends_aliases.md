@@ -43,4 +43,4 @@ Verdict: holds in part.
 - It holds for a lost replace, and for a gateway that fails before its message is logged.
 - The code gives the same wrong answer in cases that the two runs do not cover, because the venue had the id and dropped it. An order keeps 8 failed new ids (`MAX_ALIAS_COUNT`), also of rejections that are in the log.
   A connection passes on its last 64 refused replaces (`MAX_REFUSED_COUNT`), which one refused update of 100 orders exceeds. A gateway keeps the replaces of 1,024 ended connections for a partition.
-- The fix that is left: record that an id was dropped, and refuse the session's unknown ids as ambiguous while an order from before that rests. A connection's full table already does that. No test shows these cases.
+- The fix that is left: record that an id was dropped, and refuse the session's unknown ids as ambiguous while an order from before that rests. A connection's full table already does that. These cases are [`many_failed_replaces_end_aliases`](many_failed_replaces_end_aliases.md).

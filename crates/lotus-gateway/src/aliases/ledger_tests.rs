@@ -722,3 +722,36 @@ fn answers_ordinary_cancels_although_failed_replaces_have_named_every_id() {
         assert_eq!((reports.len(), find_canceled_id(&reports)), (1, (id == 3).then_some(3)));
     }
 }
+
+/// Each case cancels the first failed new id on a new connection, while its order rests.
+#[test]
+#[should_panic(expected = "is_ambiguous is [false, false] after an overflow")]
+fn known_issue_many_failed_replaces_end_aliases() {
+    const FIRST_NEW_ID: u64 = 1001;
+    let cancel_after_restart = |mut connection: Connection| {
+        connection.observe_reports(usize::MAX);
+        connection.log_failed_replaces();
+        connection.log_in_again();
+        connection.is_cancel_ambiguous(FIRST_NEW_ID)
+    };
+    let cancel_after_rejections = |replace_count| {
+        let mut connection = Connection::with_orders(&[1]);
+        for new_id in FIRST_NEW_ID..FIRST_NEW_ID + replace_count {
+            connection.apply_action(SESSION, create_replace(1, new_id, 0));
+        }
+        cancel_after_restart(connection)
+    };
+    let cancel_after_refusals = |order_count| {
+        let order_ids = Vec::from_iter(1..=order_count);
+        let mut connection = Connection::with_orders(&order_ids);
+        for (order_id, new_id) in order_ids.into_iter().zip(FIRST_NEW_ID..) {
+            connection.refuse_replace(order_id, new_id);
+        }
+        cancel_after_restart(connection)
+    };
+    assert!(cancel_after_rejections(8) && cancel_after_refusals(64));
+
+    let is_ambiguous = [cancel_after_rejections(9), cancel_after_refusals(65)];
+
+    assert!(is_ambiguous == [true, true], "is_ambiguous is {is_ambiguous:?} after an overflow");
+}
