@@ -599,7 +599,7 @@ fn cancels_before_the_second_leader_after_an_outage_accepts_an_order() {
         add_partitions(plan);
         plan.thread_counts = vec![4];
     };
-    run_with_plan(GRACE_PERIOD, adjust_plan, 0..2, |simulation, seed| {
+    run_with_plan(GRACE_PERIOD, adjust_plan, 0..3, |simulation, seed| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
         let partition = simulation.plan.instruments[0].symbol.get_partition(9);
         let nodes = list_replicas(simulation, partition);
@@ -609,9 +609,12 @@ fn cancels_before_the_second_leader_after_an_outage_accepts_an_order() {
             simulation.run_for(2 * SECOND)?;
         }
         stop_client(simulation);
-        let outage = if seed == 0 { create_kill(&nodes) } else { Fault::Pause { nodes } };
+        let outage = if seed != 1 { create_kill(&nodes) } else { Fault::Pause { nodes } };
         run_fault(simulation, &outage, 4 * SECOND)?;
-        simulation.run_for(300 * MILLISECOND)?;
+        simulation.wait_until(SECOND, |simulation| {
+            simulation.find_leader(partition).map(drop).ok_or("no leader".to_owned())
+        })?;
+        simulation.run_for(if seed == 2 { 50 } else { 300 } * MILLISECOND)?;
 
         let leader = simulation.find_leader(partition).unwrap();
         simulation.start_fault(&create_kill(&[leader]));

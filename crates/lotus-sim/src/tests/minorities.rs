@@ -2,7 +2,7 @@
 
 use super::administration::{restart_nodes, run_cluster};
 use super::scenarios::create_kill;
-use super::trading_day::outages::{list_other_nodes, list_voters};
+use super::trading_day::outages::{find_remote_partition, list_other_nodes, list_voters};
 use crate::fault::{Fault, list_two_way_links};
 use crate::network::{Service, get_address};
 use crate::plan::SECRET;
@@ -85,6 +85,34 @@ fn commits_a_revocation_unseen_by_a_minority_without_the_control_quorum() {
         simulation.end_fault(&cut);
         Ok(())
     });
+}
+
+/// That side cannot tell this run from one in which the other half is dead.
+#[test]
+#[should_panic(expected = "a revoked firm has logged in")]
+fn known_issue_half_of_partitions_serve_revoked_login() {
+    run_cluster(
+        (6, 2),
+        |_| {},
+        |simulation| {
+            let side = list_voters(simulation, GroupId(find_remote_partition(simulation).0));
+            let others = list_other_nodes(simulation, &side);
+            let member = simulation.plan.member_count;
+            simulation.access_member(member, crate::client::Member::disconnect);
+            simulation.start_fault(&Fault::Cut { links: list_two_way_links(&side, &others) });
+            simulation.run_for(2 * SECOND)?;
+            let revocation =
+                ReferenceChange::SetFirmRevoked(simulation.plan.get_firm(member), true);
+            assert!(simulation.change_reference(others[0], revocation));
+            simulation.run_for(SECOND)?;
+
+            simulation.restart_member(member, side[0]);
+            simulation.run_for(SECOND)?;
+
+            assert!(!simulation.members[member].is_logged_in(), "a revoked firm has logged in");
+            Ok(())
+        },
+    );
 }
 
 #[test]

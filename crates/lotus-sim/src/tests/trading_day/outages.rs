@@ -30,7 +30,7 @@ pub(super) fn repeat_request(simulation: &mut Simulation, request: MarketRequest
 }
 
 /// Returns the partition whose replicas include the fewest voters of the control group.
-pub(super) fn find_remote_partition(simulation: &Simulation) -> PartitionId {
+pub(crate) fn find_remote_partition(simulation: &Simulation) -> PartitionId {
     let control_voters = list_voters(simulation, CONTROL_GROUP);
     let count_shared_nodes = |partition: &PartitionId| {
         let voters = list_voters(simulation, GroupId(partition.0));
