@@ -128,7 +128,7 @@ The review was independent of these changes. It read the tests and the code, and
 | Change | Verdict |
 |---|---|
 | `collects_a_deficit_from_a_partition_that_has_missed_a_temporary_raise` raises the operator's limit instead of the member's | Was weaker. The old case can no longer occur, but its point was a peer that sends no `LimitCheck`, and the operator's reduction makes it send one. Repaired since: `collects_a_deficit_from_before_the_finalization_from_a_peer_that_sends_no_check` covers that cause. |
-| The expected failure of `damaged_survivor_rebuilds_forever` became two tests of a refusal | **Weaker, and the bug is only narrowed.** The command refuses only if no other running replica has an entry. Beside one whose entries do not fill the gap it proceeds, and the rebuild still cannot end. No test shows that. |
+| The expected failure of `damaged_survivor_rebuilds_forever` became two tests of a refusal | **Weaker, and the bug is only narrowed.** The command refuses only if no other running replica has an entry. Beside one whose entries do not fill the gap it proceeds, and the rebuild still cannot end. No test showed that, so the expected failure was restored with two damaged survivors. |
 | The script `retention_cannot_free_full_standby` became a simulated test | **Weaker.** It stops trading before the disks fill, and frees them itself before it expects the site to follow. A backlog that exceeds what the cut frees still stops that site, which is now [a bug of its own](bugs/early_cut_leaves_standby_backlog_unfreed.md) with a script. |
 | The sequential model of aliases excuses an ambiguous refusal by the gateway's own chain, and by the replaces that the gateway logs | **Weaker in that respect:** a wrong id in either excuses itself, if the model expects no order. It is stricter in telling the final refusal from the retryable one, and each short history now ends with a new login. |
 | The script `restart_ends_aliases` loses the replace instead of having it refused | As strict for the proven part, and the old case is its control and a simulated test. [The limits of 8 and 64 ids](bugs/restart_ends_aliases.md#second-reading) have no expected failure. |

@@ -197,19 +197,25 @@ fn catches_up_from_a_survivor_that_cannot_commit_the_override_without_it() {
     }
 }
 
+/// Expires the history of the stopped `node` before index 200, and corrupts its entry at
+/// `damaged_index`. Returns the index of its newest snapshot.
+fn detach_snapshot(scenario: &mut Scenario, node: usize, damaged_index: u64) -> u64 {
+    // Retention has kept only the last file, which starts with the expired entry 150.
+    let mut entries = scenario.0.nodes[node].disk.archive.entries.clone();
+    scenario.0.expire_entries(node, 200);
+    let disk = &mut scenario.0.nodes[node].disk;
+    disk.archive.entries = entries.split_off(&150);
+    *disk = disk.copy_with_damage(damaged_index);
+    disk.archive.find_last_snapshot_index()
+}
+
 /// Returns a group whose only survivor, node 1, retains the history from index 200, and finds the
 /// expired entry at `damaged_index` corrupt. Also returns the index of its newest snapshot.
 fn start_with_detached_snapshot(damaged_index: u64) -> (Scenario, u64) {
     let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
     wait_for_commit(&mut scenario, 400);
     scenario.inject(&[Crash(0), Crash(1), Crash(2)]);
-    // Retention has kept only the last file, which starts with the expired entry 150.
-    let mut entries = scenario.0.nodes[1].disk.archive.entries.clone();
-    scenario.0.expire_entries(1, 200);
-    let disk = &mut scenario.0.nodes[1].disk;
-    disk.archive.entries = entries.split_off(&150);
-    *disk = disk.copy_with_damage(damaged_index);
-    let snapshot_index = disk.archive.find_last_snapshot_index();
+    let snapshot_index = detach_snapshot(&mut scenario, 1, damaged_index);
     scenario.0.checker.committed.truncate(snapshot_index as usize);
     scenario.inject(&[Start(1)]);
     scenario.advance(3 * ELECTION_TIMEOUT);
@@ -294,6 +300,38 @@ fn reports_that_a_survivor_without_a_usable_snapshot_lacks_a_state() {
 
         assert_eq!(scenario.get_status(1).lacks_state, has_override && !is_eligible);
     }
+}
+
+/// Neither survivor has the entries before 150 or a usable snapshot. The operator's command refuses
+/// a replica that lacks a state only if no other has entries, so it forces both.
+#[test]
+#[should_panic(expected = "no forced survivor has a state")]
+fn known_issue_damaged_survivor_rebuilds_forever() {
+    let survivors = [1, 2];
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    wait_for_commit(&mut scenario, 400);
+    scenario.inject(&[Crash(0), Crash(1), Crash(2)]);
+    for node in survivors {
+        detach_snapshot(&mut scenario, node, 180);
+        let disk = &mut scenario.0.nodes[node].disk;
+        disk.archive.origins.clear();
+        disk.hard_state.term = lotus_journal::get_next_fork_term(disk.hard_state.term);
+    }
+    scenario.0.checker.committed.truncate(179);
+    scenario.inject(&[Start(1), SetEligible(1, false), Start(2), SetEligible(2, false)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    for status in survivors.map(|node| scenario.get_status(node)) {
+        assert!(status.lacks_state && status.can_force_recovery && status.last_index > 0);
+    }
+
+    scenario.0.force_survivors(&survivors).unwrap();
+    scenario.advance(30 * ELECTION_TIMEOUT);
+
+    let mut archives = survivors.iter().map(|&node| &scenario.0.nodes[node].disk.archive);
+    assert!(
+        archives.any(|archive| archive.can_rebuild(archive.get_last_position().index)),
+        "no forced survivor has a state"
+    );
 }
 
 #[test]
