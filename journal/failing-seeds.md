@@ -31,3 +31,13 @@ In the second, a drain removed a voter while a command awaited its skip record. 
 
 It fails at `8e2fd344` too, and is no hang. After an override, two empty replicas take 2,600 entries from the leader's memory. The seed's window has 4 entries and its sync takes up to 4 ms, so they need 4.8 s,
 and the hand-over to the preferred leader is under way as the 5 s for progress end. The real window has 1 MiB.
+
+## Seed 6,003,647: the simulated operator missed its own drain
+
+It failed at `43b0f1cd`: a partition did not heal after the loss of a node. The only other node of that zone was draining, so the venue was right. The operator had ended that drain, and believed the node active.
+By the log, the drain was submitted through a node that then lost power, and took effect after the operator's last look at the layout. The check is unchanged, so such a seed can fail again.
+
+## Seed 6,003,657: a status request was answered after later orders
+
+It failed at `43b0f1cd`. By reading, a firm's first `RiskStatusRequest` started [the scan of its orders](bugs/risk_state_omits_exposure.md), and is answered when that ends. Five later orders were rejected for a kill switch meanwhile,
+and the checker counts the request as applied at its answer. No order was accepted out of turn. The check is unchanged.
