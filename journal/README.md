@@ -183,6 +183,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Planted bugs outside the shipped code](planted-bugs.md)
 - [Loosened checks](loosened-checks.md)
 - [The final check of 0.4.0](final-check-0.4.0.md)
+- [The final check of 0.5.0](final-check-0.5.0.md)
 - [Random sequences of an operator's procedures](random-procedures.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Load generator](load-generator.md)

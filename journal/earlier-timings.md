@@ -2,6 +2,55 @@
 
 [Performance](../docs/concepts/performance.md) has the current figures. These are the ones that it had before, newest first. Up to 0.3.0 a node had one scheduler thread.
 
+## The speed work of 0.5.0
+
+Commit `0fd0a416` against `9a0cb64e`, by the method of the current page.
+
+| Case | Figure | 0.5.0 | 0.4.0 | Goal | Met |
+|---|---|---|---|---|---|
+| `steady`: no fault | p99 | 3.4, 2.4, 2.2 | 4.3, 2.6, 7.4† | 5 | yes |
+| `open`: an opening second of 600,000 | p99 of the busiest second | 3.5, 4.2, 3.1 | 3.8, 3.7, 6.7† | 5 | yes |
+| `auction`: the same, after an auction | p99 of the busiest second | 4.5, 4.2, 4.1 | ∞, 4.3, 5.9 | 5 | yes |
+| `zone-down`: a zone is killed | p99 | 2.5, 2.7, 2.2 | 4.8, 2.9, 3.2 | 5 | yes |
+| | outage | 13, 15, 15 | 11, 10, 11 | 1,000 | yes |
+| `zone-cut`: a zone is cut off | p99 | 2.9, 3.5, 2.7 | ∞†, 2.7, 3.5 | 5 | yes |
+| | outage | 12, 17, 12 | 55, 11, 14 | 1,000 | yes |
+| `pause`: the busiest leader pauses for 3 s | p99 | 2.3, 3.4, 2.5 | 7.9†, 2.3, 5.6 | 5 | yes |
+| | outage | 11, 10, 9.6 | 13, 12, 12 | 1,000 | yes |
+| `slow-standby`: the open, with a standby whose syncs take 50 ms | p99 of the busiest second | 3.8, 6.1, 4.2 | 5.5†, 3.3, 3.5 | 5 | yes |
+| | outage | 3.7, 5.5, 5.9 | 5.9, 5.5, 3.7 | 1,000 | yes |
+| `three-nodes`: 3 million/s; 3 nodes | p99 | 4.3, 7.4, 5.8 | ∞†, ∞, 5.3 | 5 | **no** |
+| | p99 of the feed | 6.9, 10.0, 8.4 | ∞, ∞, 7.8 | 10 | yes |
+| | % refused | 0.05, 0.45, 0.13 | 15, 3.7, 0.05 | | |
+
+Commit `f35f3368` against `961d2ec5`.
+
+| Case | Figure | 0.4.0 | 0.3.0 | Goal | Met |
+|---|---|---|---|---|---|
+| `one-thread`: 800,000/s; 3 nodes with one thread | p99 | ∞, ∞, ∞ | ∞, ∞, ∞ | 5 | **no** |
+| | % refused | 18, 33, 14 | 59, 12, 22 | | |
+| `small-open`: the opening second of 600,000; 6 nodes | p99 of the busiest second | 2.6, 2.8, 6.2† | ∞, ∞, ∞ | 2.5 | **no** |
+| | % refused | 0, 0, 0.07 | 16, 23, 15 | | |
+| `microburst`: 120,000/s, and 10,000 in 1 ms each second; 6 nodes | p99 | 6.2, 5.3, 6.5 | ∞, ∞, 14.3 | 5 | **no** |
+| | % refused | 0, 0, 0 | 1.4, 1.1, 0.5 | | |
+| `peak`: the same, and 2 million in one second | p99 of the worst second | ∞, ∞, ∞ | – | 5 | **no** |
+| | % refused | 10, 8.1, 6.5 | – | | |
+| `goodput`: 2.4 million/s; 3 nodes with one thread | % refused, rejected or late | 77, 72, 77 | – | 75 | **no** |
+| | p99 of cancels | 11.6, 8.7, 10.8 | – | 5 | **no** |
+| `flood`: one firm floods; 6 nodes | p99 of the other firms | 3.4, 3.9, 3.8 | – | 5 | yes |
+| | elections | 0, 0, 0 | – | 0 | yes |
+| `mass-cancel`: one firm cancels a million orders | another firm's slowest cancel | 30, 9.1, 9.7 | – | 10 | yes |
+| | p99 in that partition | 2.6, 2.1, 2.6 | – | 5 | yes |
+| | its own slowest request | 1,275, 1,281, 1,209 | – | 2,000 | yes |
+| `sweep`: one firm sweeps 100,000 icebergs | another firm's slowest cancel | 10.3, 5.9, 5.8 | – | 10 | yes |
+| | p99 in that partition | 3.5, 2.4, 2.5 | – | 5 | yes |
+| | its own slowest request | 8.2, 6.1, 6.4 | – | 2,000 | yes |
+| `failover`: `sustained`, and the busiest leader is killed | p99 of the worst second | ∞†, ∞, ∞ | – | 5 | **no** |
+| | outage | 17†, 19, 23 | – | 25 | yes |
+| | % refused | 3.8, 3.0, 1.9 | – | | |
+| `quotes`: 2 million quote entries/s in 250,000 instruments | p99 | ∞ | – | 5 | **no** |
+| | % refused | 81 | – | | |
+
 ## The first build with several threads per node
 
 Commit `5b4d5d6e` of release 0.4.0 ran three times, alternating with release 0.3.0 (`961d2ec5`), on one 32-vCPU AMD EPYC virtual machine that also ran the load. The nodes had their default number of

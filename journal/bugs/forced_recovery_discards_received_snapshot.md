@@ -10,3 +10,4 @@ Status: fixed
   - Cost: the entries between the log and the snapshot are a lost range of the history. The earlier choice kept a history without a gap, and lost their orders.
   - A running majority compared only its logs, with the same loss. If a snapshot is more recent than all of them, `force-recovery` now makes its holder the sole voter, and the others join it again. Two holders cannot each attach an entry to their snapshots, because the archive counts that as committed. The command of 0.4.0 still forces the logs.
 - **Tests.** `forces_a_sole_voter_from_a_snapshot_that_is_newer_than_the_logs_of_a_running_majority`, `continues_from_a_snapshot_only_if_no_log_reaches_it`, `forces_a_sole_voter_from_the_snapshot_of_an_interrupted_catch_up` and `reports_the_newest_received_snapshot_beyond_its_end_before_and_after_a_restart`. The group simulation requires the snapshot's entries of every sole survivor. `discards_the_snapshot_of_an_interrupted_catch_up_at_an_override` asserted the loss for a sole survivor, and no longer has that case. In `discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replica`, the survivor's snapshot is now corrupt.
+- **The original script** now stops at the question of `force-recovery` about `resume-without`. It passes with `--was-resumed-without no`.

@@ -12,3 +12,4 @@ Status: fixed
 - **After a further restart** the session waited again, because the record was in memory; the independent test of replicas showed that. A replica now stores it as an empty file once a replay depends on it, and removes that when the node returns.
   Release 0.4.0 ignores the file. A record of the control group was rejected: this file needs neither a leader nor a new kind of record.
 - **Test:** `skips_the_reports_that_only_an_excused_replica_holds_until_it_returns` in `lotus-sim`.
+- **The original script** now stops at the question of `resume-without` about old machines, because its start follows 0.3.0. It passes with `--old-machines-are-erased`.
