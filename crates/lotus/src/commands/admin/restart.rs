@@ -222,13 +222,24 @@ fn restart_node(
     command_id: u64,
 ) -> Result<bool> {
     let Some(command) = command else {
-        // A node of release 0.4.0 ignores the id, and answers with null.
-        let client = AdminClient::for_cluster(config, node.admin_address);
-        return Ok(client.post_json::<Option<bool>>("/restart", &command_id)?.unwrap_or(true));
+        return request_restart(&AdminClient::for_cluster(config, node.admin_address), command_id);
     };
     lotus_admin::run_stop_command(config, command_id, || {
         run_node_command("--command", command, node)
     })
+}
+
+/// A node can end before it has sent its answer. The caller's wait for a new incarnation decides then.
+fn request_restart(client: &AdminClient, command_id: u64) -> Result<bool> {
+    use std::io::{Error, ErrorKind};
+    let is_closed = |cause: &Error| {
+        matches!(cause.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset)
+    };
+    match client.post_json::<Option<bool>>("/restart", &command_id) {
+        Err(error) if error.downcast_ref().is_some_and(is_closed) => Ok(true),
+        // A node of release 0.4.0 ignores the id, and answers with null.
+        result => Ok(result?.unwrap_or(true)),
+    }
 }
 
 /// Runs the shell `command` of `option` for `node`.
@@ -371,6 +382,23 @@ fn check_readiness(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn awaits_the_restart_of_a_node_that_ends_before_its_answer() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let secret = "00".repeat(32).parse().unwrap();
+        let client = AdminClient::new(listener.local_addr().unwrap(), secret, Default::default());
+        let node = std::thread::spawn(move || {
+            let (mut connection, _) = listener.accept().unwrap();
+            connection.shutdown(std::net::Shutdown::Write).unwrap();
+            std::io::copy(&mut connection, &mut std::io::sink()).ok();
+        });
+
+        assert!(request_restart(&client, 1).unwrap());
+
+        node.join().unwrap();
+        assert!(request_restart(&client, 1).is_err(), "a refused connection restarts nothing");
+    }
 
     #[test]
     fn stops_at_the_timeout_if_each_probe_fails_and_each_wait_succeeds() {
